@@ -2,12 +2,12 @@ package custody.lineage;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import custody.api.Write;
-import custody.api.Effect;
-import java.util.List;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
+import custody.api.Effect;
+import custody.api.Write;
 import java.nio.ByteBuffer;
+import java.util.List;
 
 /**
  * The sink's word that a step is in the ledger, which a worker passes on to its zone (R13).

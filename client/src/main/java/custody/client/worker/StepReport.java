@@ -1,8 +1,7 @@
 package custody.client.worker;
 
-import custody.api.Write;
-import custody.api.ConfirmedStep;
 import com.google.common.collect.Lists;
+import custody.api.ConfirmedStep;
 import custody.api.KnownStep;
 import custody.api.Limits;
 import custody.api.Mark;
@@ -11,6 +10,7 @@ import custody.api.Reply;
 import custody.api.ReportStepsRequest;
 import custody.api.Request;
 import custody.api.Requests;
+import custody.api.Write;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -142,7 +142,8 @@ final class StepReport {
         .forEach(call -> {
           call.getValue().sendAtMs = nowMs + RESEND_MS;
           var request = Request.newBuilder().setId(call.getKey()).setMark(mark);
-          request.setReportSteps(report(call.getValue().steps).addAllConfirmed(call.getValue().confirmed));
+          request.setReportSteps(
+              report(call.getValue().steps).addAllConfirmed(call.getValue().confirmed));
           out.add(
               new WorkerCore.ToShard(shard, Requests.newBuilder().addRequests(request).build()));
         });

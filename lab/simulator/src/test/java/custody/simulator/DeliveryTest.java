@@ -3,20 +3,18 @@ package custody.simulator;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import custody.client.worker.Step;
-import custody.client.worker.Job;
-import custody.api.RecordType;
-import custody.api.Effect;
 import com.google.protobuf.ByteString;
 import custody.api.AnswerForJob;
 import custody.api.BankAnswer;
 import custody.api.Caller;
 import custody.api.DelayedJob;
 import custody.api.DismissAnswersRequest;
+import custody.api.Effect;
 import custody.api.ListAnswersRequest;
 import custody.api.ListDelayedRequest;
 import custody.api.Payment;
 import custody.api.PaymentIds;
+import custody.api.RecordType;
 import custody.api.Reply;
 import custody.api.Request;
 import custody.api.Resolution;
@@ -26,6 +24,8 @@ import custody.api.SinkInfo;
 import custody.api.StepOfJob;
 import custody.api.WriteOffRequest;
 import custody.client.deliver.Bank.Outcome;
+import custody.client.worker.Job;
+import custody.client.worker.Step;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
@@ -266,6 +266,10 @@ final class DeliveryTest extends Script {
     assertThat(step.getEffectsList()).isEmpty();
     assertThat(refusal(resolve(step, true))).contains("not known");
     assertThat(refusal(resolve(step, false))).isEmpty();
+    var unchecked = ResolveInDoubtRequest.newBuilder().setRelease(true);
+    assertThat(refusal(resolve(recovery.inDoubt().getFirst(), unchecked)))
+        .as("a replay that has the worker's hash")
+        .isEmpty();
   }
 
   /** Another build, which pays one step twice over. */
@@ -298,8 +302,9 @@ final class DeliveryTest extends Script {
     Payment step = recovery.inDoubt().getFirst();
     until(() -> recovery.inDoubt().getFirst().getEffectsCount() > 0);
 
-    assertThat(refusal(resolve(step, true))).contains("not every zone has said");
-    var checked = ResolveInDoubtRequest.newBuilder().setRelease(true).setBuildsChecked(true);
+    var unchecked = ResolveInDoubtRequest.newBuilder().setRelease(true);
+    assertThat(refusal(resolve(step, unchecked.clone()))).contains("not every zone has said");
+    var checked = unchecked.setBuildsChecked(true);
     assertThat(refusal(resolve(step, checked.clone().addKindsWithSeveralBuilds(PayingJob.KIND))))
         .contains("another build");
     assertThat(refusal(resolve(step, checked))).isEmpty();
@@ -497,7 +502,8 @@ final class DeliveryTest extends Script {
   }
 
   private Call resolve(Payment step, boolean release) {
-    return resolve(step, ResolveInDoubtRequest.newBuilder().setRelease(release));
+    return resolve(
+        step, ResolveInDoubtRequest.newBuilder().setRelease(release).setBuildsChecked(true));
   }
 
   private Call resolve(Payment step, ResolveInDoubtRequest.Builder how) {

@@ -3,13 +3,13 @@ package custody.simulator;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import custody.api.SkipInstructionRequest;
-import custody.api.Request;
-import java.util.List;
 import custody.api.Head;
 import custody.api.JobInfo;
 import custody.api.JobVersions;
 import custody.api.Payment;
+import custody.api.Request;
+import custody.api.SkipInstructionRequest;
+import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;

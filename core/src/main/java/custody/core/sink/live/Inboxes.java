@@ -2,12 +2,12 @@ package custody.core.sink.live;
 
 import static java.util.Objects.requireNonNull;
 
-import custody.api.LiveStateOrBuilder;
 import com.google.protobuf.ByteString;
 import custody.api.Decision;
 import custody.api.EncryptedInstruction;
 import custody.api.Limits;
 import custody.api.LiveState;
+import custody.api.LiveStateOrBuilder;
 import custody.api.NumberedInstruction;
 import custody.core.Key;
 import custody.core.Store;

@@ -1,6 +1,5 @@
 package custody.core.sink.live;
 
-import custody.core.Feature;
 import com.google.protobuf.ByteString;
 import custody.api.AcceptedInstruction;
 import custody.api.AddInstructionsReply;
@@ -13,6 +12,7 @@ import custody.api.LiveState;
 import custody.api.NumberedInstruction;
 import custody.api.SkipInstructionReply;
 import custody.api.StepInput;
+import custody.core.Feature;
 import custody.core.KnownSites;
 import custody.core.Refused;
 import custody.core.log.InstructionKey;
@@ -39,7 +39,9 @@ public record Instructions(Ledger ledger, KnownSites trust) {
     var added = Added.newBuilder().setResult(judge(call.getSite(), job, addition));
     if (added.getResult() != Added.Result.ACCEPTED) {
       return added.setAwaitsResuming(
-          job.isPaused() && job.lastStep() == 0 && job.isOpenTo(call.getSite(), addition.getOpening()));
+          job.isPaused()
+              && job.lastStep() == 0
+              && job.isOpenTo(call.getSite(), addition.getOpening()));
     }
     int conflict = firstConflict(addition);
     if (conflict >= 0) {

@@ -1,9 +1,8 @@
 package custody.core.sink.restore;
 
-import custody.core.sink.live.Inboxes;
-import custody.api.LiveState;
 import custody.api.AdvanceRequest;
 import custody.api.ImportedPayments;
+import custody.api.LiveState;
 import custody.api.Payment;
 import custody.api.RecoveringZone;
 import custody.api.RecoveringZone.Stage;
@@ -22,6 +21,7 @@ import custody.core.sink.Ledger;
 import custody.core.sink.ledger.HeldRow;
 import custody.core.sink.ledger.Steps;
 import custody.core.sink.ledger.Tables;
+import custody.core.sink.live.Inboxes;
 import custody.core.sink.time.SetBack;
 import custody.lineage.Roster;
 import java.util.ArrayList;

@@ -1,8 +1,7 @@
 package custody.core.sink.restore;
 
-import custody.lineage.Receipts;
-import custody.api.ConfirmedStep;
 import custody.api.Caller;
+import custody.api.ConfirmedStep;
 import custody.api.HeadsReply;
 import custody.api.KnownStep;
 import custody.api.Limits;
@@ -25,6 +24,7 @@ import custody.core.log.RecoveryChange;
 import custody.core.sink.SinkRequests;
 import custody.core.sink.SinkState;
 import custody.core.sink.time.Calendar;
+import custody.lineage.Receipts;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -108,7 +108,8 @@ public final class RecoveryHandler {
     report.getConfirmedList().stream()
         .filter(state.inDoubt()::wantsHashOf)
         .forEach(news::addConfirmed);
-    if (news.getStepsCount() + news.getConfirmedCount() == 0 && !recovery.isNews(caller.site(), news.build())) {
+    if (news.getStepsCount() + news.getConfirmedCount() == 0
+        && !recovery.isNews(caller.site(), news.build())) {
       send(caller, reply, answer);
     } else if (proposals.isBacklogged()) {
       throw Refused.overloaded("reports are waiting at the sink");

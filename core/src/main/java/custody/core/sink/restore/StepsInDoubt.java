@@ -1,10 +1,7 @@
 package custody.core.sink.restore;
 
-import custody.core.sink.restore.ConfirmedEffects.Verdict;
-import custody.core.Feature;
-import custody.api.ResolveInDoubtRequest;
-import custody.api.ConfirmedStep;
 import com.google.protobuf.ByteString;
+import custody.api.ConfirmedStep;
 import custody.api.Decision;
 import custody.api.JobVersions;
 import custody.api.KnownStep;
@@ -19,11 +16,13 @@ import custody.api.ReportStepsRequest;
 import custody.api.ReserveRequest;
 import custody.api.Resolution;
 import custody.api.Resolution.Outcome;
+import custody.api.ResolveInDoubtRequest;
 import custody.api.SinkInfo;
 import custody.api.SinkJob;
 import custody.api.StepOfJob;
 import custody.api.Versions;
 import custody.api.Write;
+import custody.core.Feature;
 import custody.core.Key;
 import custody.core.KnownSites;
 import custody.core.Store;
@@ -35,6 +34,7 @@ import custody.core.sink.ledger.LedgerJob;
 import custody.core.sink.ledger.Steps;
 import custody.core.sink.ledger.Tables;
 import custody.core.sink.reads.TablePage;
+import custody.core.sink.restore.ConfirmedEffects.Verdict;
 import custody.core.sink.time.Offset;
 import org.jspecify.annotations.Nullable;
 
@@ -85,7 +85,8 @@ public final class StepsInDoubt {
   boolean wantsHashOf(ConfirmedStep step) {
     return ledger.has(Feature.PROVEN_REPLAYS)
         && (has(step.getJob(), step.getStep())
-            || isLost(KnownStep.newBuilder().setJob(step.getJob()).setStep(step.getStep()).build()));
+            || isLost(
+                KnownStep.newBuilder().setJob(step.getJob()).setStep(step.getStep()).build()));
   }
 
   /** Whether the job's holder knows when the step after an imported one falls due. */
