@@ -16,7 +16,7 @@ final class UnshippedSteps {
   /** About 100,000 steps. Later ones go unproved until the log catches up. */
   private static final long MOST_BYTES = 64 << 20;
 
-  private static final int BYTES_BESIDE_WRITE = 500;
+  private static final long BYTES_BESIDE_WRITE = 500;
 
   /** The step is among the shard's first so many payments. */
   private record Kept(Write write, long payments) {
