@@ -113,10 +113,13 @@ final class DrainedKindsTest extends Script {
   @Test
   void pausedLiveJobsProveANewWorker() {
     z1.operator.retire(JOB).await();
-    createLiveJobs(12);
-    IntStream.range(0, 12).forEach(i -> z1.operator.live().setPaused("live-" + i, true).await());
-    // They arrive with no step to replay.
-    IntStream.range(0, 12).forEach(i -> z1.operator.move("live-" + i, "z3").await());
+    List<String> jobs = IntStream.range(0, 12).mapToObj(i -> "live-" + i).toList();
+    jobs.forEach(job -> z1.operator.createLive(job, "eu", 5000).await());
+    jobs.forEach(job -> until(() -> world.books.steps(job) > 0));
+    jobs.forEach(job -> z1.operator.live().setPaused(job, true).await());
+    // They arrive with no step to replay, and the next is not early.
+    jobs.forEach(job -> z1.operator.move(job, "z3").await());
+    seconds(10);
     z3.operator.drain(DrainPlan.newBuilder().setId("all").addTo("z2")).await();
 
     GetDrainReply end = awaitEnd(z3, "all");
