@@ -123,13 +123,13 @@ public final class DrainCommand implements Callable<Integer> {
         watch.say(drain);
         return Exit.OK;
       }
-      int exit = watch.follow(drain);
-      if (exit == Exit.OK && Drains.takesEverything(plan)) {
+      DrainWatch.Ending ending = watch.show(drain);
+      if (DrainWatch.hasMovedAll(ending.drain()) && Drains.takesEverything(plan)) {
         ZoneInfo emptied = await(source.info());
         awaitPeersKnowingItIsEmpty(client, emptied);
         new CopyHandOver(client, zone).await(emptied);
       }
-      return exit;
+      return ending.exit();
     }
   }
 

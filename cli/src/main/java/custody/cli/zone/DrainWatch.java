@@ -37,9 +37,13 @@ public record DrainWatch(String zone, ZoneClient source, Output output) {
     boolean isComplete() {
       return hasMovedAll(drain) && drain.getCanariesInDoubtCount() == 0;
     }
+
+    int exit() {
+      return isComplete() ? Exit.OK : Exit.FAILED;
+    }
   }
 
-  private static boolean hasMovedAll(DrainInfo drain) {
+  static boolean hasMovedAll(DrainInfo drain) {
     return drain.getState() == DrainInfo.State.FINISHED && drain.getLeft() == 0;
   }
 
@@ -47,9 +51,13 @@ public record DrainWatch(String zone, ZoneClient source, Output output) {
    * Shows progress until the drain ends. Its exit code is OK only if no job is left or in doubt.
    */
   public int follow(DrainInfo start) {
+    return show(start).exit();
+  }
+
+  Ending show(DrainInfo start) {
     Ending ending = awaitEnding(() -> awaitCanaries(awaitEnd(start)), () -> leftJobs(start));
     output.show(ending, () -> print(ending));
-    return ending.isComplete() ? Exit.OK : Exit.FAILED;
+    return ending;
   }
 
   /** For a drain that has ended, and cannot start again. */
