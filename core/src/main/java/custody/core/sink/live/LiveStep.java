@@ -119,7 +119,7 @@ public record LiveStep(Inboxes inboxes, LedgerJob job, Offset offset, boolean sp
     long nextDueMs;
     if (untilMs == 0) {
       nextDueMs = delayBeginsMs(timeMs, date) + Steps.delayMs(write);
-    } else if (untilMs == job.live().getUntilMs()) {
+    } else if ((date == null ? untilMs : namedMs) == job.live().getUntilMs()) {
       // A job that goes on waiting for the same instant keeps its count of the time that is left.
       nextDueMs = job.dueMs(offset);
     } else {
