@@ -28,7 +28,9 @@ final class LiveStepTest {
             .setLive(LiveState.newBuilder().setTimeMs(fastMs).setUntilMs(fastMs))
             .setDueMs(fastMs)
             .build());
-    var step = new LiveStep(ledger.inboxes(), ledger.find("a"), Offset.exact(0));
+    var step =
+        new LiveStep(
+            ledger.inboxes(), ledger.find("a"), Offset.exact(0), /* splitsAnyInbox= */ true);
 
     long dueMs =
         step.take(
