@@ -21,7 +21,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** A file that a tool has saved again pays nothing twice. */
 class SavedAgainTest {
-  private static final List<String> JOBS = List.of("00412877", "903", "till");
+  private static final List<String> JOBS =
+      List.of("+49151", "00412877", "2027-01-10", "2027.10", "903", "till");
 
   @TempDir Path home;
   @AutoClose ScriptedFederation sites;
@@ -33,7 +34,7 @@ class SavedAgainTest {
     sites.script = this::answer;
   }
 
-  /** The job "till" has consumed the key 0417, and has 418 in its inbox. */
+  /** The job "till" has consumed the key 0417, and has the other keys in its inbox. */
   private Reply answer(String site, Request request) {
     Reply.Builder reply = sites.calmAnswer(site, request).toBuilder();
     switch (request.getCallCase()) {
@@ -51,7 +52,9 @@ class SavedAgainTest {
         var history = reply.getJobHistoryBuilder().setFound(true);
         switch (request.getJobHistory().getPart()) {
           case STEPS -> history.addStepsBuilder().addInstructionsBuilder().setKey("0417");
-          case INBOX -> history.addInstructionsBuilder().setKey("418");
+          case INBOX ->
+              List.of("418", "+49151", "2027.10", "2027-01-10", "2027-02", "Mu\u0308ller")
+                  .forEach(key -> history.addInstructionsBuilder().setKey(key));
           default -> {}
         }
       }
@@ -81,10 +84,19 @@ class SavedAgainTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"loan,412877", "loan,0412877", "loan,0903", "007,7"})
-  void anIdThatDiffersOnlyByLeadingZerosNeedsTheOperatorsWord(String first, String second)
+  @CsvSource({
+    "loan,412877",
+    "loan,0412877",
+    "loan,0903",
+    "007,7",
+    "loan,49151",
+    "loan,2027.1",
+    "loan,1/10/2027",
+    "loan,10.01.27"
+  })
+  void anIdThatIsOnlyWrittenOtherwiseNeedsTheOperatorsWord(String first, String second)
       throws IOException {
-    importing(first, second, "").exits(2).says("line 3: " + second + " differs from");
+    importing(first, second, "").exits(2).says("line 3: " + second + " may be ");
     assertThat(changes).isEmpty();
 
     importing(first, second, " --new-numbers").exits(0);
@@ -94,15 +106,26 @@ class SavedAgainTest {
   void namesThatAreTakenOrHaveNoTwinGoThrough() throws IOException {
     importing("00412877", "903", "").exits(0);
     importing("00412878", "904", "").exits(0);
-    for (String key : List.of("0417", "418", "0419", "Z\u00fcrich-0417")) {
+    importing("2027-01-10", "2027-10-01", "").exits(0);
+    importing("+49151", "2027.10", "").exits(0);
+    for (String key :
+        List.of(
+            "0417",
+            "418",
+            "0419",
+            "2027-01-10",
+            "2027-10-01",
+            "2027.11",
+            "Mu\u0308ller",
+            "Z\u00fcrich-0417")) {
       sending(key, "").exits(0);
     }
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"417", "00418"})
-  void aKeyThatDiffersOnlyByLeadingZerosNeedsTheSendersWord(String key) throws IOException {
-    sending(key, "").exits(2).says("line 3: " + key + " differs from");
+  @ValueSource(strings = {"417", "00418", "49151", "2027.1", "1/10/2027", "10-Jan-27", "Feb-27"})
+  void aKeyThatIsOnlyWrittenOtherwiseNeedsTheSendersWord(String key) throws IOException {
+    sending(key, "").exits(2).says("line 3: " + key + " may be ");
     assertThat(changes).isEmpty();
 
     sending(key, " --new-numbers").exits(0);

@@ -19,11 +19,18 @@ public final class Spelling {
    * that exists.
    */
   public static String requireOne(String text) {
-    if (!Normalizer.isNormalized(text, Normalizer.Form.NFC) || INVISIBLE.matcher(text).find()) {
-      throw new IllegalArgumentException(
-          "\"%s\" has a detached accent or an invisible character, so it is not what it looks like. Type it again, or save the file as Unicode NFC"
-              .formatted(text));
+    if (!isOne(text)) {
+      throw new IllegalArgumentException(problemWith(text));
     }
     return text;
+  }
+
+  public static boolean isOne(String text) {
+    return Normalizer.isNormalized(text, Normalizer.Form.NFC) && !INVISIBLE.matcher(text).find();
+  }
+
+  static String problemWith(String text) {
+    return "\"%s\" has a detached accent or an invisible character, so it is not what it looks like. Type it again, or save the file as Unicode NFC"
+        .formatted(text);
   }
 }

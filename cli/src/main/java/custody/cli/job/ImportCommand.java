@@ -7,7 +7,7 @@ import custody.api.CreateJobRequest;
 import custody.cli.ConnectionOptions;
 import custody.cli.Sites;
 import custody.cli.input.LabelOptions;
-import custody.cli.input.LostZeros;
+import custody.cli.input.Respellings;
 import custody.cli.input.Row;
 import custody.cli.input.RowFile;
 import custody.cli.output.Output;
@@ -44,7 +44,7 @@ final class ImportCommand implements Callable<Integer> {
 
   @Mixin JobDefaults defaults;
   @Mixin RowFile rows;
-  @Mixin NumberedNames numbers;
+  @Mixin NamesInUse inUse;
   @Mixin ConnectionOptions connection;
   @Mixin Output output;
 
@@ -62,8 +62,8 @@ final class ImportCommand implements Callable<Integer> {
     try (CustodyClient client = connection.open()) {
       Map<String, String> labels = defaults.labels.get();
       List<NewJob> jobs = rows.read(file, COLUMNS, row -> parse(row, labels, client));
-      numbers.checkIds(
-          client, file, jobs.stream().map(it -> new LostZeros.Name(it.line(), it.job())));
+      inUse.checkIds(
+          client, file, jobs.stream().map(it -> new Respellings.Name(it.line(), it.job())));
       if (dryRun) {
         return Bulk.checked(jobs, "job", output);
       }

@@ -12,7 +12,7 @@ import custody.cli.ConnectionOptions;
 import custody.cli.Exit;
 import custody.cli.Failure;
 import custody.cli.input.InputFiles;
-import custody.cli.input.LostZeros;
+import custody.cli.input.Respellings;
 import custody.cli.input.Row;
 import custody.cli.input.RowFile;
 import custody.cli.input.Spelling;
@@ -76,7 +76,7 @@ final class SendCommand implements Callable<Integer> {
   boolean dryRun;
 
   @Mixin RowFile rows;
-  @Mixin NumberedNames numbers;
+  @Mixin NamesInUse inUse;
   @Mixin ConnectionOptions connection;
   @Mixin Output output;
 
@@ -121,16 +121,7 @@ final class SendCommand implements Callable<Integer> {
       throw Failure.badInput("with --file, each row gives its own key and body");
     }
     List<Line> lines = rows.readInstructions(file, COLUMNS, job, this::parse);
-    ListMultimap<String, LostZeros.Name> numbered = ArrayListMultimap.create();
-    lines.stream()
-        .filter(it -> LostZeros.isNumber(it.instruction().getKey()))
-        .forEach(
-            it -> numbered.put(it.job(), new LostZeros.Name(it.line(), it.instruction().getKey())));
-    if (!numbered.isEmpty()) {
-      try (CustodyClient client = connection.open()) {
-        numbers.checkKeys(client, file, numbered);
-      }
-    }
+    checkKeys(file.toString(), lines);
     if (dryRun) {
       return Bulk.checked(lines, "instruction", output);
     }
@@ -149,6 +140,19 @@ final class SendCommand implements Callable<Integer> {
     }
   }
 
+  private void checkKeys(String source, List<Line> lines) {
+    ListMultimap<String, Respellings.Name> doubted = ArrayListMultimap.create();
+    lines.stream()
+        .filter(it -> inUse.doubts(it.instruction().getKey()))
+        .forEach(it ->
+            doubted.put(it.job(), new Respellings.Name(it.line(), it.instruction().getKey())));
+    if (!doubted.isEmpty()) {
+      try (CustodyClient client = connection.open()) {
+        inUse.checkKeys(client, source, doubted);
+      }
+    }
+  }
+
   private int sendOne() {
     if (job.isEmpty() || key.isEmpty() || (body == null) == (bodyFile == null)) {
       throw Failure.badInput(
@@ -162,6 +166,9 @@ final class SendCommand implements Callable<Integer> {
             : ByteString.copyFrom(
                 InputFiles.read(bodyFile, Limits.JOB_MESSAGE_BYTES, "an instruction"));
     Item instruction = checked(job, key, bytes);
+    if (!Spelling.isOne(key)) {
+      checkKeys("the command", List.of(new Line(1, job, instruction)));
+    }
     try (CustodyClient client = connection.open()) {
       AcceptedInstruction accepted = await(client.job(job).send(List.of(instruction))).getFirst();
       String said =
@@ -190,10 +197,7 @@ final class SendCommand implements Callable<Integer> {
   private static Item checked(String to, String name, ByteString bytes) {
     Inputs.name("the job's id", to);
     Inputs.atMost("the instruction", bytes.size(), Limits.JOB_MESSAGE_BYTES, "bytes");
-    return Item.newBuilder()
-        .setKey(Spelling.requireOne(Inputs.name("the key", name)))
-        .setBody(bytes)
-        .build();
+    return Item.newBuilder().setKey(Inputs.name("the key", name)).setBody(bytes).build();
   }
 
   private static List<InCall> inCalls(CustodyClient client, List<Line> lines) {

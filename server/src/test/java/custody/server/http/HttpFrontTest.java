@@ -135,7 +135,7 @@ class HttpFrontTest implements Backend {
     var response = post(CREATE, stateOf(4 << 20));
     assertThat(response.body())
         .isEqualTo(
-            "{\"created\":false,\"zone\":\"z01\",\"same\":false,\"ended\":false,\"standby\":\"\",\"unprotected\":\"\"}");
+            "{\"created\":false,\"zone\":\"z01\",\"same\":false,\"ended\":false,\"standby\":\"\",\"unprotected\":\"\",\"uncompared\":false}");
     var call = calls.remove();
     assertThat(call.caller()).hasToString("z01/operator/operator");
     assertThat(call.request().getCreateJob().getState().size()).isEqualTo(4 << 20);
