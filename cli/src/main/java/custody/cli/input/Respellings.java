@@ -63,7 +63,8 @@ public final class Respellings {
   }
 
   private static Stream<Spelt> spelt(String name) {
-    return Stream.ofNullable(CellValue.of(name)).map(value -> new Spelt(name, value));
+    CellValue value = CellValue.of(name);
+    return value == null ? Stream.empty() : Stream.of(new Spelt(name, value));
   }
 
   public void throwIfAny(String source) {

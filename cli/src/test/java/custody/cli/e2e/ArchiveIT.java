@@ -121,7 +121,8 @@ class ArchiveIT {
           .says("name the one shard");
       cluster
           .run("ledger", "archive", "--older-than=1s", "--accept-lost-files=sink-2-of-2")
-          .exits(1);
+          .exits(3)
+          .says(first + " is left out");
       assertThat(archive.resolve(first)).doesNotExist();
       cluster
           .ok("ledger", "archive", "--older-than=1s", "--accept-lost-files=" + first)
