@@ -9,6 +9,7 @@ import custody.api.Limits;
 import custody.cli.ConnectionOptions;
 import custody.cli.Failure;
 import custody.cli.Sites;
+import custody.cli.Text;
 import custody.cli.input.InputFiles;
 import custody.cli.output.Output;
 import custody.client.CustodyClient;
@@ -37,8 +38,7 @@ final class CreateCommand implements Runnable {
 
   @Option(
       names = "--wait-for-copy",
-      description =
-          "Return once a standby has its copy. Fail if the job was created, but none has.")
+      description = "Wait up to two minutes for a standby to have its copy, and fail if none has.")
   boolean waitForCopy;
 
   @Mixin ConnectionOptions connection;
@@ -48,6 +48,9 @@ final class CreateCommand implements Runnable {
   public void run() {
     if (defaults.zone.isEmpty()) {
       throw Failure.badInput("say where the job starts, with --zone ZONE");
+    }
+    if (waitForCopy && defaults.noWaitForCopy) {
+      throw Failure.badInput("give --wait-for-copy or --no-wait-for-copy, not both");
     }
     ByteString state = state();
     try (CustodyClient client = connection.open()) {
@@ -79,8 +82,16 @@ final class CreateCommand implements Runnable {
             reply.getUnprotected().isEmpty()
                 ? zone + " runs an earlier release"
                 : reply.getUnprotected());
+      } else if (!reply.getUnprotected().isEmpty()) {
+        System.err.println(unprotected(job, reply));
       }
     }
+  }
+
+  static String unprotected(String job, CreateJobReply reply) {
+    return Text.printable(
+        "%s is not known to be protected: %s. See `custody standby show %s`."
+            .formatted(job, reply.getUnprotected(), reply.getZone()));
   }
 
   static String uncompared(CreateJobReply reply) {

@@ -6,6 +6,7 @@ import custody.api.CreateJobReply;
 import custody.api.CreateJobRequest;
 import custody.cli.ConnectionOptions;
 import custody.cli.Sites;
+import custody.cli.Text;
 import custody.cli.input.LabelOptions;
 import custody.cli.input.Respellings;
 import custody.cli.input.Row;
@@ -19,6 +20,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -48,6 +50,9 @@ final class ImportCommand implements Callable<Integer> {
   @Mixin ConnectionOptions connection;
   @Mixin Output output;
 
+  private final AtomicLong unprotected = new AtomicLong();
+  private volatile String firstUnprotected = "";
+
   /** The request is kept as bytes: millions of parsed ones would keep the collector busy. */
   private record NewJob(long line, String job, String zone, ByteString request)
       implements Bulk.Item {
@@ -67,8 +72,15 @@ final class ImportCommand implements Callable<Integer> {
       if (dryRun) {
         return Bulk.checked(jobs, "job", output);
       }
-      return Bulk.run("Importing", client.directory().shards(), jobs, job -> create(client, job))
-          .report(output);
+      int exitCode =
+          Bulk.run("Importing", client.directory().shards(), jobs, job -> create(client, job))
+              .report(output);
+      if (unprotected.get() > 0) {
+        System.err.printf(
+            "No standby took a copy of %s. For example, %s%n",
+            Text.count(unprotected.get(), "job"), firstUnprotected);
+      }
+      return exitCode;
     }
   }
 
@@ -104,15 +116,18 @@ final class ImportCommand implements Callable<Integer> {
     }
   }
 
-  private static CompletableFuture<Bulk.Outcome> create(CustodyClient client, NewJob job) {
+  private CompletableFuture<Bulk.Outcome> create(CustodyClient client, NewJob job) {
     return client.create(job.zone(), requestOf(job)).thenApply(reply -> outcome(job, reply));
   }
 
-  private static Bulk.Outcome outcome(NewJob job, CreateJobReply reply) {
+  private Bulk.Outcome outcome(NewJob job, CreateJobReply reply) {
     if (reply.getUncompared()) {
       return Bulk.Outcome.bad("not compared", CreateCommand.uncompared(reply));
     } else if (!reply.getSame()) {
       return Bulk.Outcome.bad("id taken", "by " + CreateCommand.rival(reply, job.zone()));
+    }
+    if (!reply.getUnprotected().isEmpty() && unprotected.getAndIncrement() == 0) {
+      firstUnprotected = CreateCommand.unprotected(job.job(), reply);
     }
     return Bulk.Outcome.good(
         reply.getCreated() ? "imported" : reply.getEnded() ? "already ended" : "already there");

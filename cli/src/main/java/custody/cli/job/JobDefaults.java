@@ -44,6 +44,12 @@ final class JobDefaults {
       description = "The version of its kind. Default: the oldest that its zone accepts.")
   int version;
 
+  @Option(
+      names = "--no-wait-for-copy",
+      description =
+          "Do not wait until a standby has the copy. Until then, a job dies with its zone.")
+  boolean noWaitForCopy;
+
   @Mixin LabelOptions labels;
 
   @Option(
@@ -93,6 +99,7 @@ final class JobDefaults {
         .setJob(job)
         .setKind(kind)
         .setVersion(version)
+        .setNoWaitForCopy(noWaitForCopy)
         .putAllLabels(new TreeMap<>(labels))
         .setState(state)
         .build();

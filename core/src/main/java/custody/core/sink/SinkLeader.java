@@ -162,7 +162,10 @@ public final class SinkLeader implements Leader {
             host,
             new Silence.Log(metadata, clocks.process()),
             random);
-    this.absences = new AbsenceHandler(state, proposals, writeOffs, host);
+    var self = new Caller(state.shard().site(), Caller.Role.PEER, "");
+    this.absences =
+        new AbsenceHandler(
+            state, proposals, writeOffs, host, (list, to) -> readHeads(self, list, to));
     this.replies = new HeldReplies(state.ledger(), shipper, host);
     this.files = files;
     this.archive =

@@ -251,11 +251,15 @@ public final class SinkState {
   /** T10: the absence of a zone that is declared lost never ends. */
   private void note(Absence change) {
     String zone = change.getZone();
-    if (change.getEnded() && !ledger.lostZones().contains(zone)) {
+    boolean isLost = ledger.lostZones().contains(zone);
+    boolean needsStandbys = !isLost || !ledger.has(Feature.BARE_ABSENCES);
+    if (change.getEnded() && !isLost) {
       ledger.absences().end(zone);
     } else if (!change.getEnded()
         && ledger.outbox().hasLog()
-        && ledger.absences().begin(change, trust.standbyNote(zone), recovery.number())) {
+        && ledger
+            .absences()
+            .begin(change, trust.standbyNote(zone), needsStandbys, recovery.number())) {
       ledger.onChanged(Kind.ABSENCE_BEGUN, zone);
     }
   }

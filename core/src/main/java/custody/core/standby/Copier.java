@@ -81,6 +81,14 @@ final class Copier implements CopyStream.Listener {
     choices.rollCall().onChanged(job);
   }
 
+  /** A caller waits for the job's copy, so that does not wait for others to share its call. */
+  void hurry(String id) {
+    ZoneJob job = term.state().jobs().findActive(id);
+    if (job != null) {
+      arrived.add(job.slot());
+    }
+  }
+
   void onCheckpointed(ZoneJob job) {
     resting.add(job.slot());
   }

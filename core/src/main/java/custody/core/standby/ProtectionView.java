@@ -22,7 +22,12 @@ import java.util.Queue;
 public final class ProtectionView {
   private static final int CHECKS_PER_TICK = 256;
 
-  private record Waiter(String job, CreateJobReply reply, Answer answer) {}
+  /** Well within a client's usual timeout, which would leave it unsure that the job exists. */
+  private static final int PATIENCE_MS = 10_000;
+
+  /** One that insists has asked for the wait, and sits out a standby's silence. */
+  private record Waiter(
+      String job, boolean insists, long sinceMs, CreateJobReply reply, Answer answer) {}
 
   private final Term term;
   private final SinkLinks sink;
@@ -104,15 +109,18 @@ public final class ProtectionView {
     return reasons.isEmpty() ? zone + " names no standby" : String.join("; ", reasons);
   }
 
-  /** The way to answer a create, which waits for the job's copy if the request says so. */
+  /** The way to answer a create, which waits for the job's copy unless the request says not to. */
   public Answer onceProtected(CreateJobRequest request, Answer answer) {
-    if (!request.getWaitForCopy()) {
+    boolean insists = request.getWaitForCopy();
+    if (!insists && (request.getNoWaitForCopy() || choices.named().isEmpty())) {
       return answer;
     }
     String job = request.getJob();
     return answer.through(reply -> {
-      if (reply.hasCreateJob()) {
-        waiters.add(new Waiter(job, reply.getCreateJob(), answer));
+      CreateJobReply created = reply.getCreateJob();
+      if (reply.hasCreateJob() && (insists || (created.getSame() && !created.getEnded()))) {
+        waiters.add(new Waiter(job, insists, term.nowMs(), created, answer));
+        copier.hurry(job);
       } else {
         answer.caller().accept(reply);
       }
@@ -125,7 +133,7 @@ public final class ProtectionView {
         left--) {
       Waiter waiter = waiters.remove();
       CreateJobReply.Builder reply = waiter.reply().toBuilder();
-      if (term.ruleTime().spend(() -> addOutcome(waiter.job(), reply))) {
+      if (term.ruleTime().spend(() -> addOutcome(waiter, reply))) {
         waiter.answer().send(Reply.newBuilder().setCreateJob(reply));
       } else {
         waiters.add(waiter);
@@ -134,17 +142,26 @@ public final class ProtectionView {
   }
 
   /** Returns false if there is none yet. */
-  private boolean addOutcome(String id, CreateJobReply.Builder reply) {
-    ZoneJob job = term.state().jobs().findActive(id);
-    if (job == null || job.standing() != JobRow.Standing.HELD) {
+  private boolean addOutcome(Waiter waiter, CreateJobReply.Builder reply) {
+    ZoneJob job = term.state().jobs().find(waiter.job());
+    if (job.standing() == JobRow.Standing.RETIRED && !waiter.insists()) {
+      return true;
+    } else if (job.standing() != JobRow.Standing.HELD) {
       reply.setUnprotected(term.state().name() + " does not hold it now");
     } else if (choices.isProtected(job)) {
       reply.setStandby(job.standby());
-    } else if (copier.expectsCopy(job)) {
+    } else if (waiter.insists() ? copier.expectsCopy(job) : isCopyComing(job, waiter)) {
       return false;
     } else {
       reply.setUnprotected(whyUnprotected(job));
     }
     return true;
+  }
+
+  private boolean isCopyComing(ZoneJob job, Waiter waiter) {
+    return term.nowMs() - waiter.sinceMs() < PATIENCE_MS
+        && choices.allowedFor(job.head()).stream()
+            .anyMatch(
+                it -> copier.problem(it).isEmpty() || choices.neighbours().get(it).isDialling());
   }
 }

@@ -37,6 +37,9 @@ final class Operator {
   /** 0 leaves it to the zone. */
   int versionOfNewJobs;
 
+  /** Scripts hold copies back, and need their jobs meanwhile. */
+  boolean waitsForCopies;
+
   Operator(World world, SimulatedZone zone) {
     this.world = world;
     this.zone = zone;
@@ -75,6 +78,7 @@ final class Operator {
                     .setVersion(versionOfNewJobs)
                     .putLabels("region", region)
                     .setState(state)
+                    .setNoWaitForCopy(!waitsForCopies)
                     .setRequestId(id)));
   }
 

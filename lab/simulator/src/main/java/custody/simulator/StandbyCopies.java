@@ -42,6 +42,7 @@ final class StandbyCopies {
 
   /** Names each other zone as a standby, with this chance. */
   void nameSome(SimulatedZone zone, int percent) {
+    zone.operator.waitsForCopies = true;
     zone.operator.setStandbys(
         0,
         world.zones().stream()

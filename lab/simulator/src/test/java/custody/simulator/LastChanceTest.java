@@ -14,6 +14,7 @@ import custody.api.Policy;
 import custody.api.RecordType;
 import custody.api.Reply;
 import custody.api.Request;
+import custody.api.SinkInfo;
 import custody.api.WriteOffRequest;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
@@ -190,6 +191,38 @@ class LastChanceTest extends Script {
     until(() -> z1.view().standbyOf(JOB).equals("z3"));
   }
 
+  @Test
+  void aSenderTakesItsJobBackFromALostZoneThatNamedNoStandby() {
+    z2.operator.setStandbys(0).await();
+    seconds(3);
+    var _ = network.hold(Packet::isEnvelope);
+    z1.operator.move(JOB, "z2");
+    until(() -> headType() == RecordType.SEAL);
+
+    declareLost(z2);
+
+    assertIsSavedBy(z1);
+  }
+
+  @Test
+  void aZoneThatHasConsentedIsAbsentOnlyOnceAJobWaitsForIt() {
+    z2.operator.setStandbys(180_000, "z3").await();
+    seconds(3);
+    network.cut("z2", SINK);
+    network.cut("z2", "z3");
+    Network.Tap seals = network.hold(it -> it.isEnvelope() || it.isAdvance());
+    z1.operator.move(JOB, "z2");
+    awaitPacket(seals);
+    isolate(z2);
+
+    seconds(200);
+    assertThat(info().getZoneSilenceMsOrThrow("z2")).isGreaterThan(190_000);
+    assertThat(info().getAbsencesList()).isEmpty();
+
+    seals.remove();
+    until(() -> headType() == RecordType.TAKEOVER);
+  }
+
   private void closeZ3AndLoseZ1() {
     z3.operator.drain(DrainPlan.newBuilder().setId("night")).await();
     seconds(5);
@@ -250,9 +283,11 @@ class LastChanceTest extends Script {
   }
 
   private List<LostZone> unfinished() {
-    return call(Request.newBuilder().setGetSink(GetSinkRequest.getDefaultInstance()))
-        .getGetSink()
-        .getDeclaredLostList();
+    return info().getDeclaredLostList();
+  }
+
+  private SinkInfo info() {
+    return call(Request.newBuilder().setGetSink(GetSinkRequest.getDefaultInstance())).getGetSink();
   }
 
   private Reply call(Request.Builder request) {

@@ -625,6 +625,30 @@ final class StandbyCopiesTest extends Script {
     assertThat(z2.view().copy("second")).isNotNull();
   }
 
+  @Test
+  void byDefaultACreateWaitsForTheCopyOrSaysWhyItHasNone() {
+    protectIn(z2);
+    z1.operator.waitsForCopies = true;
+
+    Call create = z1.operator.create("safe", "eu");
+    within(400, create::isAnswered);
+    assertThat(z2.view().copy("safe")).as("the copy").isNotNull();
+    assertThat(create.await().getCreateJob().getStandby()).isEqualTo("z2");
+
+    var _ = network.hold(packet -> copyCall(packet).hasStore());
+    create = z1.operator.create("slow", "eu");
+    seconds(9);
+    assertThat(create.isAnswered()).isFalse();
+    within(2000, create::isAnswered);
+    assertThat(create.await().getCreateJob().getUnprotected()).contains("yet to be acknowledged");
+
+    network.cut("z1", "z2");
+    seconds(10);
+    create = z1.operator.create("bare", "eu");
+    within(400, create::isAnswered);
+    assertThat(create.await().getCreateJob().getUnprotected()).isEqualTo("z2 is silent");
+  }
+
   private Call createAndWait(String job) {
     ByteString state = PayingJob.firstState(job, 1000, PayingJob.FOR_EVER, PayingJob.SMALL);
     world.books.expectCreate(state);

@@ -22,6 +22,9 @@ final class ProtectionProblems {
 
   static void checkAbsences(SinkInfo sink, List<Problem> problems) {
     for (Absence absence : sink.getAbsencesList()) {
+      if (absence.getStandbysCount() == 0) {
+        continue; // Only a write-off begins such an absence, and that is reported itself.
+      }
       problems.add(
           ZONE_ABSENT.saying(
               "%1$s is absent%2$s, so its standbys (%3$s) take over its jobs. `custody status %1$s` says what to do next",

@@ -6,6 +6,7 @@ import custody.api.Caller;
 import custody.api.OrderTakeoverReply;
 import custody.api.OrderTakeoverRequest;
 import custody.api.Reply;
+import custody.api.Request;
 import custody.api.SinkInfo;
 import custody.api.Site;
 import custody.core.Answer;
@@ -22,6 +23,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.BiConsumer;
 
 /**
  * T5 and T6: begins a zone's absence on an order or after long silence, and ends it on hearing the
@@ -36,17 +38,23 @@ public final class AbsenceHandler {
   private final Proposals<Reply.Builder> proposals;
   private final WriteOffHandler writeOffs;
   private final Host host;
+  private final JobSearch jobs;
   private final long ledSinceMs;
   private final Map<String, Long> calledMs = new HashMap<>();
   private final Set<String> beingLogged = new HashSet<>();
 
   public AbsenceHandler(
-      SinkState state, Proposals<Reply.Builder> proposals, WriteOffHandler writeOffs, Host host) {
+      SinkState state,
+      Proposals<Reply.Builder> proposals,
+      WriteOffHandler writeOffs,
+      Host host,
+      BiConsumer<Request, Answer> reader) {
     this.state = state;
     this.absences = state.ledger().absences();
     this.proposals = proposals;
     this.writeOffs = writeOffs;
     this.host = host;
+    this.jobs = new JobSearch(host, reader);
     this.ledSinceMs = host.monotonicMs();
   }
 
@@ -131,9 +139,19 @@ public final class AbsenceHandler {
   /** Call it only while the shard serves. */
   public void tick() {
     for (String zone : zonesInService()) {
-      if (absences.isAbsent(zone) ? isInTouch(zone) : hasBeenSilentTooLong(zone)) {
-        log(Absence.newBuilder().setZone(zone).setEnded(absences.isAbsent(zone)));
+      if (absences.isAbsent(zone) && isInTouch(zone)) {
+        log(Absence.newBuilder().setZone(zone).setEnded(true));
+      } else if (!absences.isAbsent(zone) && hasBeenSilentTooLong(zone)) {
+        // A zone that was drained for maintenance has nothing to take over, and must raise no
+        // alarm.
+        jobs.ifAnyWaitsFor(zone, () -> beginIfStillSilent(zone));
       }
+    }
+  }
+
+  private void beginIfStillSilent(String zone) {
+    if (hasBeenSilentTooLong(zone)) {
+      log(Absence.newBuilder().setZone(zone));
     }
   }
 

@@ -7,6 +7,7 @@ import custody.core.Store;
 import custody.core.sink.ledger.Tables;
 import custody.lineage.StandbyNote;
 import java.util.Collection;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -44,21 +45,26 @@ public final class Absences {
   }
 
   /**
-   * A zone that names no standby is never absent. The high bits of an absence's number count the
-   * shard's recoveries, since zones may have heard of absences that a recovery lost. Returns
-   * whether one began.
+   * The high bits of an absence's number count the shard's recoveries, since zones may have heard
+   * of absences that a recovery lost. Returns whether one began.
+   *
+   * @param needsStandbys false for a lost zone, whose senders must be able to take their jobs back
    */
-  public boolean begin(Absence asked, @Nullable StandbyNote note, int recoveries) {
-    if (isAbsent(asked.getZone()) || note == null || note.standbys().isEmpty()) {
+  public boolean begin(
+      Absence asked, @Nullable StandbyNote note, boolean needsStandbys, int recoveries) {
+    List<String> standbys = note == null ? List.of() : note.standbys();
+    if (isAbsent(asked.getZone()) || (needsStandbys && standbys.isEmpty())) {
       return false;
     }
     long number = ((long) recoveries << Integer.SIZE) + count() + 1;
-    store.put(Key.of(NOTES, number), StringValue.of(note.note()));
+    if (note != null && !standbys.isEmpty()) {
+      store.put(Key.of(NOTES, number), StringValue.of(note.note()));
+    }
     put(
         Absence.newBuilder()
             .setZone(asked.getZone())
             .setNumber(number)
-            .addAllStandbys(note.standbys())
+            .addAllStandbys(standbys)
             .setRequestedBy(asked.getRequestedBy())
             .setReason(asked.getReason()));
     return true;
