@@ -44,7 +44,7 @@ export type Run = Start__Output & {
   alarm?: AbortController;
   /** When the step that it has yet to pay fell due, by `performance.now()`. */
   dueAtMs?: number;
-  confirmed?: Pick<JobReport, 'state' | 'step' | 'dueMs' | 'receipt'>;
+  confirmed?: Pick<JobReport, 'state' | 'step' | 'dueMs' | 'receipt' | 'position'>;
   failure?: Pick<JobReport, 'problem' | 'publicProblem'>;
 };
 

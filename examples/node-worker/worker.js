@@ -209,7 +209,7 @@ async function execute(run) {
       const delayMs = previousDelayMs < SHORTEST_DELAY_MS ? Infinity : previousDelayMs;
       run.dueAtMs = Math.min(run.dueAtMs + delayMs, performance.now());
       if (receipt.length === 0) continue;
-      run.confirmed = { state, step, dueMs, receipt };
+      run.confirmed = { state, step, dueMs, receipt, position: marks[shardOf(run)]?.position };
       if (step % CHECKPOINT_STEPS === 0) report(run, 'CHECKPOINT', run.confirmed);
     }
   }
@@ -236,12 +236,17 @@ function fieldsOf({ effects, state, delayMs = 0, untilMs, wakes }, salt) {
 function write(run, step) {
   const writes = [{ job: run.job, epoch: run.epoch, opening: run.opening, ...step }];
   const arrivals = step.step === run.step + 1 && run.waitMs === 0;
-  const shard = (crc32.buf(Buffer.from(run.job)) >>> 0) % shards.length;
+  const shard = shardOf(run);
   const write = { worker, arrivals, writes };
   return unanswered[shard].write(
     (id) => shards[shard].send({ requests: [{ id, mark: marks[shard], write }] }),
     () => isHeld(run),
   );
+}
+
+/** @param {T.Run} run */
+function shardOf({ job }) {
+  return (crc32.buf(Buffer.from(job)) >>> 0) % shards.length;
 }
 
 /**

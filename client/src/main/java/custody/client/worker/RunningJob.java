@@ -52,6 +52,9 @@ final class RunningJob {
   /** The sink's receipt for that state, if it gave this run one. */
   final KeptBytes receipt = new KeptBytes();
 
+  /** S10: that step is safe once the sink's off-site log has reached a mark of this position. */
+  long position;
+
   /** When the step after {@link #step} falls due, by the sink's calendar. The receipt covers it. */
   long dueMs;
 
@@ -67,8 +70,13 @@ final class RunningJob {
   /** Which version computes each step. Null until the sink has said. */
   @Nullable JobVersions versions;
 
+  /** Of the last state that it has offered the zone. */
   long checkpointedStep;
+
   long checkpointedBytes;
+
+  /** The last step whose state the zone has said that it stores. */
+  long storedStep;
 
   /** The footprint that the zone has heard of. */
   long reportedBytes;
@@ -154,6 +162,7 @@ final class RunningJob {
     this.step = start.getStep();
     this.dueMs = start.getDueMs();
     this.checkpointedStep = step;
+    this.storedStep = step;
     this.checkpointedBytes = Footprint.of(state.size());
     this.reportedBytes = Math.max(checkpointedBytes, start.getFootprintBytes());
     this.lastStep = start.getLastStep();
@@ -193,6 +202,7 @@ final class RunningJob {
             .setState(state.get())
             .setStep(step)
             .setDueMs(dueMs)
+            .setPosition(position)
             .setReceipt(receipt.get());
   }
 }

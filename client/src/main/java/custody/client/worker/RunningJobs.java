@@ -17,11 +17,14 @@ import custody.api.Footprint;
 import custody.api.Inventory;
 import custody.api.JobReport;
 import custody.api.Limits;
+import custody.api.Mark;
+import custody.api.Marks;
 import custody.api.Peek;
 import custody.api.Rehearse;
 import custody.api.Shards;
 import custody.api.Start;
 import custody.api.Stop;
+import custody.api.Stored;
 import custody.api.Wake;
 import custody.api.Write;
 import custody.api.Written;
@@ -283,6 +286,27 @@ final class RunningJobs {
         };
   }
 
+  void onStored(Stored stored) {
+    RunningJob run = runs.get(stored.getJob());
+    if (run != null) {
+      checkpoints.onStored(run, stored.getStep());
+    }
+  }
+
+  /** S10: the shard has named every job that lost a step in this recovery, so no other did. */
+  void onReported(int shard, int recovery) {
+    for (RunningJob run : runs.values()) {
+      if (run.shard == shard) {
+        run.position = Math.max(run.position, shippedIn(recovery));
+      }
+    }
+  }
+
+  /** A position that the log had when that recovery began. */
+  private static long shippedIn(int recovery) {
+    return Marks.position(recovery, 1);
+  }
+
   void onWake(Wake wake, long nowMs) {
     RunningJob run = runs.get(wake.getJob());
     if (run != null && run.inputs != null) {
@@ -353,7 +377,8 @@ final class RunningJobs {
   }
 
   /** R13: the one place where a run's state changes, once the ledger has agreed with it. */
-  void onConfirmed(RunningJob run, Write write, ByteString state, Written written, long nowMs) {
+  void onConfirmed(
+      RunningJob run, Write write, ByteString state, Written written, Mark mark, long nowMs) {
     if (written.getResult() == Written.Result.PAID && written.getWaitMs() == 0) {
       lateness.onBehind(run, write.getDelayMs(), nowMs);
     } else {
@@ -374,6 +399,8 @@ final class RunningJobs {
       run.state.set(state);
       run.step = write.getStep();
       run.receipt.set(written.getReceipt());
+      // S9: a live job's step is confirmed only once it is shipped.
+      run.position = write.hasInput() ? shippedIn(Marks.recovery(mark)) : mark.getPosition();
       run.dueMs = written.getDueMs();
       run.delayMs = write.getDelayMs();
       checkpoints.onConfirmed(run);

@@ -3,6 +3,8 @@ package custody.client.worker;
 import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
+import custody.api.Mark;
+import custody.api.Marks;
 import custody.api.Versions;
 import custody.api.Write;
 import custody.api.Written;
@@ -26,8 +28,7 @@ final class SinkAnswers {
   }
 
   /** The first write that the sink did not take decides, or else the last. */
-  void onWritten(
-      Computed.Stepped stepped, List<Written> results, boolean wasRecovered, long nowMs) {
+  void onWritten(Computed.Stepped stepped, List<Written> results, Mark mark, long nowMs) {
     int deciding = 0;
     while (deciding < results.size() - 1 && TAKEN.contains(results.get(deciding).getResult())) {
       deciding++;
@@ -67,7 +68,7 @@ final class SinkAnswers {
           // No state's hash was compared, so this step says nothing of those before it.
           compareEachStep(run, nowMs);
         } else {
-          confirm(run, write, stepped.state(), written, nowMs);
+          confirm(run, write, stepped.state(), written, mark, nowMs);
         }
       }
       case CONFLICT -> {
@@ -86,7 +87,7 @@ final class SinkAnswers {
         writeAgain(run, stepped, nowMs);
       }
       case OUT_OF_ORDER -> {
-        if (skipped && wasRecovered && written.getLastStep() >= run.step) {
+        if (skipped && Marks.recovery(mark) > 0 && written.getLastStep() >= run.step) {
           // S7: the zone knows of lost steps that the sink did not hear of in time. No reader got
           // them.
           run.lastStep = written.getLastStep();
@@ -157,8 +158,9 @@ final class SinkAnswers {
     runs.compute(run, nowMs);
   }
 
-  private void confirm(RunningJob run, Write write, ByteString state, Written written, long nowMs) {
-    runs.onConfirmed(run, write, state, written, nowMs);
+  private void confirm(
+      RunningJob run, Write write, ByteString state, Written written, Mark mark, long nowMs) {
+    runs.onConfirmed(run, write, state, written, mark, nowMs);
     if (!write.getFinishes()) {
       runs.goOn(run, written.getWaitMs(), nowMs);
     } else if (write.getStep() < run.lastStep) {

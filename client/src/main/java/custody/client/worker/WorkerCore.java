@@ -151,7 +151,8 @@ public final class WorkerCore {
         case QUERY -> onQuery(order.getQuery());
         case PEEK -> runs.peek(order.getPeek(), nowMs);
         case REHEARSE -> runs.rehearse(order.getRehearse());
-        case STORED, ORDER_NOT_SET -> {}
+        case STORED -> runs.onStored(order.getStored());
+        case ORDER_NOT_SET -> {}
       }
     }
     if (orders.getSendInventory()) {
@@ -200,15 +201,18 @@ public final class WorkerCore {
 
   private void onReply(int shard, Reply reply, long nowMs) {
     onMark(shard, reply.getMark());
-    if (!stepReports.get(shard).onReply(reply, nowMs, runs::giveUpForReplay)) {
-      boolean wasRecovered = Marks.recovery(reply.getMark()) > 0;
+    StepReport report = stepReports.get(shard);
+    int reported = report.reported();
+    if (!report.onReply(reply, nowMs, runs::giveUpForReplay)) {
       sinks
           .get(shard)
           .onReply(
               reply,
               nowMs,
-              (stepped, results) -> answers.onWritten(stepped, results, wasRecovered, nowMs));
+              (stepped, results) -> answers.onWritten(stepped, results, reply.getMark(), nowMs));
       runs.onDate(shard, reply.getWrite().getTimeMs(), nowMs);
+    } else if (report.reported() > reported) {
+      runs.onReported(shard, report.reported());
     }
   }
 

@@ -47,6 +47,7 @@ final class JobHandler {
   private final List<ReservationRequests> reservations;
   private final LeaderView leader;
   private final Arrivals arrivals;
+  private final LastSteps lastSteps;
 
   /** By shard, so that a dead one holds up only its own jobs. */
   private final Allowance<Integer> creating =
@@ -59,6 +60,7 @@ final class JobHandler {
     this.reservations =
         sink.all().stream().map(link -> new ReservationRequests(term, link)).toList();
     this.leader = leader;
+    this.lastSteps = new LastSteps(term, sink);
   }
 
   void create(Caller caller, CreateJobRequest request, Answer answer) {
@@ -306,11 +308,27 @@ final class JobHandler {
     if (term.proposals().isBacklogged()) {
       throw Refused.overloaded("commands are waiting");
     }
+    retire(request, retire.build(), answer);
+  }
+
+  private void retire(RetireJobRequest request, RetireJob retire, Answer answer) {
+    ZoneJob job = term.state().jobs().find(request.getJob());
     if (isForAnotherEpoch(request)) {
-      Reply.Builder no = retired(job, /* already= */ false);
+      Reply.Builder no = retired(job.id(), /* already= */ false);
       term.barriers().after(answer, () -> answer.send(no));
+    } else if (lastSteps.areAtRisk(job)) {
+      // A caller that has given up may have resumed the job since.
+      Runnable again =
+          () -> {
+            if (answer.hasExpired()) {
+              answer.send(Refused.inDoubt(job.id() + " may be paused, and is not retired").reply());
+            } else {
+              retire(request, retire, answer);
+            }
+          };
+      lastSteps.secure(retire, answer, () -> retire(retire, answer), again);
     } else {
-      retire(retire.build(), answer);
+      retire(retire, answer);
     }
   }
 
@@ -319,6 +337,7 @@ final class JobHandler {
     var job = term.state().jobs().find(request.getJob());
     return request.getEpoch() != 0
         && !(job.canBeRetired() && job.epoch() == request.getEpoch())
+        && !(job.epoch() == request.getEpoch() + 1 && lastSteps.isPausedToRetire(job))
         && job.standing() != JobRow.Standing.RETIRED
         && job.standing() != JobRow.Standing.STRANDED;
   }

@@ -73,6 +73,11 @@ final class WorkersSink implements SinkView {
   }
 
   @Override
+  public boolean hasShipped(String job, long position) {
+    return sink.of(job).hasShipped(position);
+  }
+
+  @Override
   public long waitMs(String job, long dueMs) {
     return sink.waitMs(job, dueMs);
   }

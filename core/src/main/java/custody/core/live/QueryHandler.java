@@ -11,6 +11,7 @@ import custody.api.QueryJobRequest;
 import custody.api.Reply;
 import custody.api.Request;
 import custody.api.SinkJob;
+import custody.api.Versions;
 import custody.core.Allowance;
 import custody.core.Answer;
 import custody.core.Inputs;
@@ -68,6 +69,10 @@ public final class QueryHandler {
       throw Refused.notNow(request.getJob() + " has ended, so it has no state to ask about");
     }
     ZoneJob job = term.state().jobs().findActive(request.getJob());
+    if (job != null) {
+      // J4: after a takeover, a worker that has only the first version would answer with that.
+      term.state().workers().code().require(job.kind(), Versions.of(atSink.getVersions()));
+    }
     var query =
         Query.newBuilder()
             .setId(nextId())

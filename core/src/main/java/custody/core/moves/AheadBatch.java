@@ -87,6 +87,7 @@ final class AheadBatch {
 
   /** Returns whether every job's worker has now answered. */
   boolean onPeeked(Move move, @Nullable Peeked peeked) {
+    move.isAheadOlder = peeked != null && peeked.isAheadOfLog();
     if (peeked != null && !moves.isEmpty() && move.job.holds(move.epoch)) {
       ByteString key = term.host().randomBytes(StateCipher.KEY_BYTES);
       parts.add(peeked.isStored() ? stored(move, key) : new Part(move, peeked::proved, null, key));

@@ -71,6 +71,9 @@ public final class Move {
   /** From when its state is encrypted, for as long as its Seal may name that state (A2). */
   @Nullable SentAhead ahead;
 
+  /** S10: the worker's state was past the sink's off-site log, so the stored one went ahead. */
+  boolean isAheadOlder;
+
   /** Whether its state may go ahead, and whether trying that has ended the move. */
   boolean mayGoAhead;
 

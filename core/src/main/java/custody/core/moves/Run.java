@@ -169,7 +169,7 @@ public final class Run {
   private static Stop.Builder stopOf(Move move, int dueWithinMs) {
     return Stop.newBuilder()
         .setUnlessDueWithinMs(move.mayBeDeclined ? dueWithinMs : 0)
-        .setWithoutState(move.keepsStoredState())
+        .setWithoutState(move.keepsStoredState() || (move.ahead != null && move.isAheadOlder))
         .setKnownStep(move.ahead == null ? 0 : move.ahead.step());
   }
 

@@ -20,6 +20,7 @@ import custody.api.Reply;
 import custody.api.Request;
 import custody.api.ShardView;
 import custody.api.Shards;
+import custody.api.Shipping;
 import custody.api.SinkJob;
 import custody.api.WriteOffReport;
 import custody.core.Feature;
@@ -116,6 +117,7 @@ public final class SinkLink {
   /** For the recovery that the newest mark names. */
   private @Nullable RecoveryReport recovery;
 
+  private Shipping shipped = Shipping.getDefaultInstance();
   private long confirmedBelow;
   private String relay = NO_RELAY;
   private Consumer<Said> late = _ -> {};
@@ -206,7 +208,8 @@ public final class SinkLink {
     standbyNoteVersion = seen.getStandbyNoteVersion();
     isStandbyNoteShipped = !seen.getStandbyNoteUnshipped();
     if (toProbe.getAdvance().hasShipping()) {
-      shipping.onAnswer(toProbe.getId(), toProbe.getAdvance().getShipping());
+      shipped = toProbe.getAdvance().getShipping();
+      shipping.onAnswer(toProbe.getId(), shipped);
     }
     return lacksNothing;
   }
@@ -238,6 +241,22 @@ public final class SinkLink {
 
   public ShippedLeaves shippedLeaves() {
     return shippedLeaves;
+  }
+
+  /** Whether the shard may be recovered from an off-site log, and so lose what that lacks. */
+  public boolean mayKeepLog() {
+    return (hasSaidItsFormat() ? format() : term.state().format()).has(Feature.SINK_RECOVERY)
+        && !shipped.getWithoutLog();
+  }
+
+  /**
+   * S10: whether all that the shard had decided at a mark's position is known to be in its log.
+   * That is never so for a mark from before its last recovery.
+   */
+  public boolean hasShipped(long position) {
+    return !mayKeepLog()
+        || (position > Marks.position(recoveries(), 0)
+            && position <= Marks.position(shipped.getRecovery(), shipped.getShipped()));
   }
 
   public Liveness liveness() {

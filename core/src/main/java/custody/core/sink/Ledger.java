@@ -283,7 +283,8 @@ public class Ledger {
     }
     jobs.savePayment(job, payment, offset, history.position() + 1);
     changes++;
-    job.lastFingerprint = addPayment(payment);
+    long fingerprint = addPayment(payment);
+    job.lastFingerprint = payment.getInDoubt() ? 0 : fingerprint;
   }
 
   /** Reads some more jobs into memory, if there are any. It changes no decision. */

@@ -16,6 +16,7 @@ import custody.core.sink.ledger.Steps;
 import custody.core.sink.live.LiveScreening;
 import custody.core.sink.reads.SliceOver;
 import custody.core.sink.restore.Recovery;
+import custody.core.sink.restore.ReplayDemands;
 import custody.core.sink.shipping.Shipper;
 import custody.core.sink.time.Calendar;
 import custody.core.sink.time.Offset;
@@ -66,6 +67,7 @@ final class Screening {
   private final ArchiveReader archive;
   private final LiveScreening live;
   private final Shipper shipper;
+  private final ReplayDemands replays;
   private boolean wantsRound;
   private boolean awaitsShipping;
   private long round;
@@ -75,6 +77,7 @@ final class Screening {
       Calendar calendar,
       ArchiveReader archive,
       Shipper shipper,
+      ReplayDemands replays,
       String zone,
       Request request) {
     this.steps = steps;
@@ -83,6 +86,7 @@ final class Screening {
     this.request = request;
     this.archive = archive;
     this.shipper = shipper;
+    this.replays = replays;
     this.live = new LiveScreening(steps, calendar, zone);
     steps.expect(request.getWrite());
   }
@@ -241,6 +245,8 @@ final class Screening {
       String objection = objection(job, write);
       if (objection != null) {
         item.answer = verdict.setResult(Result.INVALID).setProblem(objection);
+      } else if (result == Result.PAID && replays.refuses(job, write)) {
+        item.answer = verdict.setResult(Result.STALE);
       } else if (write.getStep() == job.lastStep() + 1 && job.hasHead()) {
         item.isNext = true;
         if (Steps.followsUnhashed(job, write)) {

@@ -11,6 +11,7 @@ import custody.core.Refused;
 import custody.core.log.Command;
 import custody.core.sink.archive.ArchiveReader;
 import custody.core.sink.ledger.Steps;
+import custody.core.sink.restore.ReplayDemands;
 import custody.core.sink.shipping.Shipper;
 import custody.core.sink.time.Calendar;
 import java.util.ArrayDeque;
@@ -59,6 +60,7 @@ final class WriteQueues {
   private final Calendar calendar;
   private final ArchiveReader archive;
   private final Shipper shipper;
+  private final ReplayDemands replays;
   private final Proposals<Reply.Builder> proposals;
   private final Barriers barriers;
   private final Host host;
@@ -86,6 +88,7 @@ final class WriteQueues {
     this.calendar = calendar;
     this.archive = archive;
     this.shipper = shipper;
+    this.replays = new ReplayDemands(steps);
     this.proposals = proposals;
     this.barriers = barriers;
   }
@@ -137,7 +140,8 @@ final class WriteQueues {
     screen(
         new Screened(
             next,
-            new Screening(steps, calendar, archive, shipper, next.label().zone(), next.request())));
+            new Screening(
+                steps, calendar, archive, shipper, replays, next.label().zone(), next.request())));
   }
 
   private void screen(Screened screened) {

@@ -22,11 +22,15 @@ public final class Peeks {
   /** The answers to Stops share a worker's stream with these, and must not wait behind many. */
   private static final int MOST_ASKED_BYTES = 6 << 20;
 
-  /** A job's state, as its worker has it now. */
-  public record Peeked(JobReport report, ByteString salt) {
-    /** Whether the worker has none later than the one that the zone has stored. */
+  /**
+   * A job's state, as its worker has it now.
+   *
+   * @param isAheadOfLog S10: the sink's off-site log may lack its step
+   */
+  public record Peeked(JobReport report, ByteString salt, boolean isAheadOfLog) {
+    /** Whether the one that the zone has stored is the latest that may be sealed. */
     public boolean isStored() {
-      return !report.hasState();
+      return isAheadOfLog || !report.hasState();
     }
 
     /** It has no state unless the sink has confirmed that. It hashes, so call it on any thread. */
@@ -72,10 +76,10 @@ public final class Peeks {
     requireNonNull(runnerOf.apply(job)).order(Order.newBuilder().setPeek(peek));
   }
 
-  void onAnswer(ZoneJob job, JobReport report) {
+  void onAnswer(ZoneJob job, JobReport report, boolean isAheadOfLog) {
     Asked peek = asked.get(job);
     if (peek != null && peek.epoch() == report.getEpoch()) {
-      end(job, report.getMayChange() ? null : new Peeked(report, job.salt()));
+      end(job, report.getMayChange() ? null : new Peeked(report, job.salt(), isAheadOfLog));
     }
   }
 

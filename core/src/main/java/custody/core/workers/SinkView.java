@@ -30,6 +30,9 @@ public interface SinkView {
 
   long lastStep(ZoneJob job);
 
+  /** S10: whether no loss of the job's shard can lose what it had decided at a mark's position. */
+  boolean hasShipped(String job, long position);
+
   /** R12: how long until a due time of this job. */
   long waitMs(String job, long dueMs);
 

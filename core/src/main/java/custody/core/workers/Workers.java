@@ -5,6 +5,8 @@ import custody.api.HeadsReply;
 import custody.api.Inventory;
 import custody.api.JobInfo;
 import custody.api.JobReport;
+import custody.api.Mark;
+import custody.api.Marks;
 import custody.api.Order;
 import custody.api.Query;
 import custody.api.Reply;
@@ -21,7 +23,6 @@ import custody.core.Answer;
 import custody.core.Barriers;
 import custody.core.Inputs;
 import custody.core.Refused;
-import custody.core.log.Checkpoint;
 import custody.core.log.Command;
 import custody.core.log.RetireJob;
 import custody.core.rows.JobRow;
@@ -35,9 +36,6 @@ import org.jspecify.annotations.Nullable;
 
 /** What the rest of a zone's leader sees of its workers. It takes their reports. */
 public final class Workers {
-  /** A worker paces its checkpoints. If it does not, those past this are dropped. */
-  private static final int CHECKPOINT_BYTES_IN_FLIGHT = 2 << 20;
-
   /** Wakes and queries are dropped past this, since they are repeated. */
   private static final int MOST_UNOBEYED_BYTES = 64 << 20;
 
@@ -57,8 +55,8 @@ public final class Workers {
   private final Finishes finishes;
   private final OverdueJobs overdueJobs;
   private final Peeks peeks;
+  private final Checkpoints checkpoints;
   private long sequence;
-  private long checkpointBytes;
 
   public Workers(
       long term,
@@ -80,6 +78,7 @@ public final class Workers {
     this.finishes = new Finishes(sink, this::onFinished);
     this.overdueJobs = new OverdueJobs(pool, sink, this::shouldPay);
     this.peeks = new Peeks(pool, this::runnerOf);
+    this.checkpoints = new Checkpoints(pool, sink);
   }
 
   public Peeks peeks() {
@@ -189,7 +188,9 @@ public final class Workers {
         lists.onPage(worker, stream, report.getPageList());
       }
       sink.keep(worker.id, report.getMarksList());
-      report.getJobsList().forEach(job -> onReport(worker, job));
+      report
+          .getJobsList()
+          .forEach(job -> onReport(worker, withPosition(job, report.getMarksList())));
     }
   }
 
@@ -206,6 +207,7 @@ public final class Workers {
     handovers.tick();
     overdueJobs.tick();
     peeks.tick();
+    checkpoints.tick();
   }
 
   public void onOverdue(HeadsReply late) {
@@ -339,6 +341,26 @@ public final class Workers {
     worker.deferredOthers.mayStart = true;
   }
 
+  /**
+   * S10: a worker's newest mark is no earlier than any step that it has had confirmed. But only a
+   * checkpoint, which follows its step at once, is surely not from before the mark's recovery.
+   */
+  private JobReport withPosition(JobReport report, List<Mark> marks) {
+    if (!report.hasState() || report.getPosition() != 0) {
+      return report;
+    }
+    int shard = Long.numberOfTrailingZeros(pool.shardBitOf(report.getJob()));
+    Mark newest = shard < marks.size() ? marks.get(shard) : Mark.getDefaultInstance();
+    return Marks.recovery(newest) == 0 || report.getEvent() == JobReport.Event.CHECKPOINT
+        ? report.toBuilder().setPosition(newest.getPosition()).build()
+        : report;
+  }
+
+  /** S10: no move waits for the log. The job leaves with its stored state, and is replayed. */
+  private boolean isAheadOfLog(JobReport report) {
+    return report.hasState() && !sink.hasShipped(report.getJob(), report.getPosition());
+  }
+
   private void onReport(WorkerLink worker, JobReport report) {
     ZoneJob job = state.jobs().findActive(report.getJob());
     if (report.getEvent() == JobReport.Event.TRIED) {
@@ -346,9 +368,10 @@ public final class Workers {
     } else if (report.getEvent() == JobReport.Event.DECLINED) {
       scheduler.onDeclined(worker, job, report);
     } else if (job != null && report.getEvent() == JobReport.Event.PEEKED) {
-      peeks.onAnswer(job, report);
+      peeks.onAnswer(job, report, isAheadOfLog(report));
     } else if (job != null && report.getEvent() == JobReport.Event.STOPPED) {
-      scheduler.stops.onAnswer(worker, job, report);
+      scheduler.stops.onAnswer(
+          worker, job, isAheadOfLog(report) ? report.toBuilder().clearState().build() : report);
     } else if (job != null && Scheduler.isRightful(job, worker, report.getEpoch())) {
       Placement placement = placements.startedAt(job, worker, report.getEpoch());
       if (placement != null) {
@@ -359,7 +382,7 @@ public final class Workers {
 
   private void onReport(Placement placement, ZoneJob job, JobReport report) {
     switch (report.getEvent()) {
-      case CHECKPOINT -> store(job, report);
+      case CHECKPOINT -> checkpoints.offer(placement.worker, report);
       case RESIZED -> {
         pool.footprints().hear(job, report.getFootprintBytes());
         placements.resize(placement, pool.footprints().of(job));
@@ -387,21 +410,6 @@ public final class Workers {
       }
       case FINISHED -> finishes.ask(job.id(), placement);
       case STOPPED, DECLINED, PEEKED, TRIED, EVENT_UNSPECIFIED, UNRECOGNIZED -> {}
-    }
-  }
-
-  private void store(ZoneJob job, JobReport report) {
-    if (checkpointBytes > CHECKPOINT_BYTES_IN_FLIGHT
-        || pool.proposals.isBulkBacklogged()
-        || !state.room().mayReplace(report.getSerializedSize())) {
-      return;
-    }
-    Checkpoint proved = Stops.proved(report, job.salt()).build();
-    if (proved.getStep() > 0) {
-      int bytes = proved.getSerializedSize();
-      checkpointBytes += bytes;
-      pool.proposals.submitBulk(
-          Stops.storing(job.id(), job.epoch(), proved), _ -> checkpointBytes -= bytes);
     }
   }
 

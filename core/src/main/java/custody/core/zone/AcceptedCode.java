@@ -73,7 +73,8 @@ public final class AcceptedCode {
     return version;
   }
 
-  void require(String kind, int version) {
+  /** Throws {@link Refused} unless the zone accepts that version. */
+  public void require(String kind, int version) {
     if (!has(kind, version)) {
       throw Refused.notNow(
           "the zone does not accept version %d of %s; see `custody code list`"

@@ -29,6 +29,8 @@ public enum Promise {
   SHIPPED_BEFORE_SEEN,
   /** S2: a shard rebuilt from only the shipped files has every fact that a caller was told. */
   TOLD_IS_SHIPPED,
+  /** S10: with a whole off-site log, every confirmed step is paid or has its amounts. */
+  CONFIRMED_HAS_AMOUNTS,
   /** The off-site log's backup and entries give the rows that the shard has. */
   LOG_REBUILDS_ROWS,
   /** Promise 2: "done" means that the receiver has committed the Admit. */

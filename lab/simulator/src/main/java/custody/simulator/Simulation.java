@@ -229,7 +229,7 @@ public final class Simulation {
     workload.stop();
     faults.stop();
     world.settle();
-    sinkLosses.ifPresent(SinkLosses::checkLostNoRecord);
+    sinkLosses.ifPresent(SinkLosses::checkLostNothing);
     readers.forEach(LedgerReader::checkCatchesUp);
     if (dice.percent(25)) {
       world.sites().forEach(SimulatedSite::checkReplay);

@@ -151,11 +151,12 @@ final class SinkLosses {
   }
 
   /** Call it once everything has settled. */
-  void checkLostNoRecord() {
+  void checkLostNothing() {
     Promise.DONE_IS_DURABLE.require(
         world.time.runUntil(this::hasEveryRecord, POLL_MS, RECOVERED_WITHIN_MS),
         "the recovered %s lacks records that it had taken",
         sink.name);
+    recovery.checkAmountsAreKnown();
   }
 
   private void when(BooleanSupplier condition, Runnable action) {

@@ -9,6 +9,7 @@ import custody.api.Caller;
 import custody.api.CustodyRecord;
 import custody.api.GetSinkRequest;
 import custody.api.Head;
+import custody.api.ListInDoubtReply;
 import custody.api.ListInDoubtRequest;
 import custody.api.Payment;
 import custody.api.Reply;
@@ -188,6 +189,31 @@ final class SinkRecovery {
   List<Payment> inDoubt() {
     var list = Request.newBuilder().setListInDoubt(ListInDoubtRequest.getDefaultInstance());
     return ask(list).getListInDoubt().getStepsList();
+  }
+
+  /** S10. Call it once everything has settled. */
+  void checkAmountsAreKnown() {
+    var list = ListInDoubtRequest.newBuilder();
+    do {
+      ListInDoubtReply page = ask(Request.newBuilder().setListInDoubt(list)).getListInDoubt();
+      for (Payment step : page.getStepsList()) {
+        Promise.CONFIRMED_HAS_AMOUNTS.require(
+            !step.getStateHash().isEmpty() || isLostWithItsZone(step.getJob()),
+            "step %d of %s is in doubt, and its amounts are unknown",
+            step.getStep(),
+            step.getJob());
+      }
+      list.setFrom(page.getNext());
+    } while (!list.getFrom().isEmpty());
+  }
+
+  /** Whether a write-off or a zone's restore has left nobody to run the job. */
+  private boolean isLostWithItsZone(String job) {
+    return world.writeOffs.isGone(job)
+        || (!world.lineages.isHonest()
+            && world.zones().stream()
+                .flatMap(zone -> zone.workers().stream())
+                .allMatch(worker -> worker.epochOf(job) == 0));
   }
 
   private Reply ask(Request.Builder request) {

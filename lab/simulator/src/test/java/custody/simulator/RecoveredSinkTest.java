@@ -24,6 +24,7 @@ import custody.api.SetSiteRequest;
 import custody.api.SinkJob;
 import custody.api.Site;
 import custody.api.StepInput;
+import custody.api.WorkerReport;
 import custody.api.Write;
 import custody.api.WriteOffRequest;
 import custody.api.WriteRequest;
@@ -686,6 +687,7 @@ final class RecoveredSinkTest extends Script {
 
   @Test
   void stepsBehindAStoredStateAreListedWithoutEffectsThoughTheWorkerIsDead() {
+    storeUnshippedStatesIn(z1);
     seconds(5);
     moveAndWait(z1, z2);
     z2.workers().getFirst().kill();
@@ -1257,6 +1259,7 @@ final class RecoveredSinkTest extends Script {
 
   /** z2 takes the job over from a copy that is past that step, and so cannot replay it. */
   private void loseTheFirstOfTwoSteps(int clocksAheadMs) {
+    storeUnshippedStatesIn(z1);
     offsite.heal();
     z1.operator.setStandbys(0, "z2").await();
     seconds(5);
@@ -1410,6 +1413,7 @@ final class RecoveredSinkTest extends Script {
   @ParameterizedTest
   @CsvSource({"false, false", "false, true", "true, false", "true, true"})
   void aDueTimeThatIsReportedHoldsThoughTheDateWasSetBack(boolean isShipped, boolean byTheZone) {
+    storeUnshippedStatesIn(z1);
     if (isShipped) {
       offsite.heal();
     }
@@ -1573,6 +1577,7 @@ final class RecoveredSinkTest extends Script {
 
   @Test
   void aZoneThatWasLostWithTheSinkIsTakenOverFromACopyThatIsAheadOfTheLog() {
+    storeUnshippedStatesIn(z1);
     offsite.heal();
     z1.operator.setStandbys(0, "z3").await();
     seconds(5);
@@ -1612,6 +1617,16 @@ final class RecoveredSinkTest extends Script {
 
     long step = row(JOB).getLastStep();
     until(() -> row(JOB).getLastStep() > step);
+  }
+
+  /** As a zone of 0.5.0 does, it then stores states whose steps the log lacks. */
+  private void storeUnshippedStatesIn(SimulatedZone zone) {
+    worker(zone)
+        .setMistake(report -> {
+          WorkerReport.Builder early = report.toBuilder();
+          early.getJobsBuilderList().forEach(it -> it.setPosition(1));
+          return early.build();
+        });
   }
 
   private void loseZ1() {

@@ -516,7 +516,8 @@ final class SendAheadTest extends Script {
   private void createBigJob(int bytes, int periodMs) {
     z2.operator.create(BIG, "eu", periodMs, PayingJob.FOR_EVER, bytes).await();
     until(() -> world.books.steps(BIG) > 0);
-    world.time.runFor(100);
+    // S10: its state may go once its step is shipped.
+    seconds(1);
   }
 
   @CanIgnoreReturnValue

@@ -640,6 +640,24 @@ class TakeoverTest extends Script {
   }
 
   @Test
+  void aStandbyThatLacksAJobsVersionAnswersNoQuery() {
+    z1.deployNextVersion();
+    seconds(1);
+    z1.operator.live().accept(PayingJob.KIND, 2).await();
+    z1.operator.live().setPaused(JOB, true).await();
+    seconds(2);
+    z1.operator.live().upgrade(JOB, 2).await();
+    seconds(10);
+    takeOver(z1);
+    until(() -> holds(z3));
+    seconds(2);
+
+    assertThat(z3.operator.live().query(JOB).await().getRefusal().getMessage())
+        .contains("does not accept version 2");
+    z3.operator.retire(JOB).await();
+  }
+
+  @Test
   void aStandbyRunsNoVersionUntilItHasAcceptedItAndSaysSoBeforehand() {
     z1.deployNextVersion();
     z3.deployNextVersion();

@@ -4,12 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import custody.api.Code;
 import custody.api.JobInfo;
+import custody.api.JobReport;
 import custody.api.JobVersions;
 import custody.api.MoveReply;
 import custody.api.Reply;
 import custody.api.Request;
 import custody.api.SetCodeRequest;
 import custody.client.worker.Fingerprints;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import org.junit.jupiter.api.Test;
@@ -56,6 +58,29 @@ final class VersionsTest extends Script {
     assertThat(info().getStoredStep()).isEqualTo(world.books.steps(JOB));
     assertThat(z1.operator.live().query(JOB).await().getQueryJob().hasAnswer()).isTrue();
     assertPaysNothingFor(5);
+    z1.operator.live().setPaused(JOB, false).await();
+  }
+
+  @Test
+  void andIsOfferedAgainIfTheZoneLosesIt() {
+    release(z1);
+    seconds(5);
+    z1.operator.live().setPaused(JOB, true).await();
+    worker(z1).setMistake(report -> report.toBuilder().clearJobs().build());
+    upgrade(2);
+    seconds(2);
+    assertThat(info().getStoredStep()).isLessThan(world.books.steps(JOB));
+
+    var offers = new ArrayList<JobReport>();
+    worker(z1)
+        .setMistake(report -> {
+          offers.addAll(report.getJobsList());
+          return report;
+        });
+    seconds(40);
+
+    assertThat(info().getStoredStep()).isEqualTo(world.books.steps(JOB));
+    assertThat(offers).hasSize(1);
     z1.operator.live().setPaused(JOB, false).await();
   }
 

@@ -233,6 +233,12 @@ public final class Steps {
         && Effects.objection(write.getEffectsList()) == null;
   }
 
+  /** Whether the job's last step is in doubt, and nobody has shown its effects. */
+  public boolean endsUnreplayed(LedgerJob job) {
+    // A job that has paid here since has a fingerprint, which spares its writes a read.
+    return job.lastFingerprint == 0 && inDoubt.lacksEffects(job.id(), job.lastStep());
+  }
+
   /** Whether a recovery lost the due time of the write's step, and the write does not give it. */
   public boolean lacksDueTime(LedgerJob job, Write write) {
     return followsUnhashed(job, write)
