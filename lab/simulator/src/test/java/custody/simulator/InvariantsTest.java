@@ -189,7 +189,7 @@ class InvariantsTest extends Script {
     breaks(drain, "awaitingNames", queueOf(cancel), "being cancelled does not go on");
     drain.with(
         "underWay", 0, () -> breaks(drain, "later", List.of(), "is in line, under way or named"));
-    breaks(drain.at("canaries.sent.*"), "moves", nCopies(9, "a move"), "only a few canaries");
+    breaks(drain.at("canaries.sent.*"), "jobs", nCopies(9, "a job"), "only a few canaries");
   }
 
   @Test
@@ -212,17 +212,22 @@ class InvariantsTest extends Script {
     Consumer<Object> nobody = _ -> {};
     Object proposal =
         Innards.make(
-            "custody.core.Proposals$Proposal", Command.getDefaultInstance(), nobody, false);
+            "custody.core.Proposals$Proposal", Command.getDefaultInstance(), 0, nobody, false);
     proposals.with(
         "proposed",
-        queueOf(nobody),
+        queueOf(Innards.make("custody.core.Proposals$Proposed", 0, 0, nobody)),
         () -> breaks(proposals, "inFlightHasBulk", new ArrayDeque<>(), "each proposer waits"));
     breaks(proposals, "bulkEntriesInFlight", 9, "the bulk count equals its entries");
     proposals.with(
         "dueMs",
         Long.MAX_VALUE,
         () -> breaks(proposals.at("ordered"), "waiting", queueOf(proposal), "is due some time"));
-    breaks(sink("proposals.bulk"), "bytes", -1L, "a backlog equals its commands");
+    breaks(proposals, "unappliedBytes", -1L, "the disk that is reserved equals");
+    sink("proposals")
+        .with(
+            "unappliedBytes",
+            -1L,
+            () -> breaks(sink("proposals.bulk"), "bytes", -1L, "a backlog equals its commands"));
   }
 
   @Test

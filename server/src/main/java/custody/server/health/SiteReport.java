@@ -98,6 +98,9 @@ public record SiteReport(
 
   /** Whether the shard has answered that zone within the last few probes. */
   public static boolean hears(ZoneInfo zone, String shard) {
-    return Long.compareUnsigned(zone.getShardSilenceMsOrDefault(shard, HEARD_MS), HEARD_MS) < 0;
+    // A zone of 0.5.0 says only whether it reaches every shard.
+    return zone.containsShardSilenceMs(shard)
+        ? Long.compareUnsigned(zone.getShardSilenceMsOrThrow(shard), HEARD_MS) < 0
+        : zone.getSinkReachable();
   }
 }

@@ -85,8 +85,12 @@ class OutagesTest {
               "restart no worker",
               "`custody ledger recover sink --from");
     }
+    standby.clearShardSilenceMs().setSinkReachable(true);
+    assertThat(judge(down(shard), Map.of(), standby()))
+        .as("of 0.5.0")
+        .doesNotContain("ledger recover");
     // It has only just begun to pay again.
-    standby.putShardSilenceMs("sink", 500).addShardsNotPaying("sink");
+    standby.setSinkReachable(false).putShardSilenceMs("sink", 500).addShardsNotPaying("sink");
     assertThat(judge(down(shard), Map.of(), standby())).doesNotContain("ledger recover");
   }
 
