@@ -125,7 +125,8 @@ public final class SinkLeader implements Leader {
       ByteString secret) {
     this.state = state;
     this.proposals = new Proposals<>(host, state::format);
-    this.room = new SinkRoom(state.shard().site(), new DiskRoom(host, proposals));
+    this.room =
+        new SinkRoom(state.shard().site(), new DiskRoom(host, proposals), state.ledger().inboxes());
     this.barriers = new Barriers(host);
     this.recoveringZones = new RecoveringZones(state, secret);
     this.reservationNews = new ReservationNews(state.ledger());

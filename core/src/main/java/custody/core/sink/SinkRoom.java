@@ -4,15 +4,17 @@ import custody.api.DiskLevel;
 import custody.api.Request;
 import custody.core.DiskRoom;
 import custody.core.Refused;
+import custody.core.sink.live.Inboxes;
 
 /**
  * Keeps a shard's disks from filling, whether with inboxes, payments, or entries that wait for the
  * off-site log. Records are always taken, so every move that has begun can end.
  */
-public record SinkRoom(String shard, DiskRoom disk) {
+public record SinkRoom(String shard, DiskRoom disk, Inboxes inboxes) {
   /** Zones hear it, so they refuse a create at once, and begin no move that would add records. */
   DiskLevel level() {
-    if (disk.forNewWork() > 0) {
+    // A step stores its instructions again, long before their inbox's disk comes free.
+    if (disk.forNewWork() > inboxes.waitingBytes()) {
       return DiskLevel.DISK_LEVEL_ENOUGH;
     }
     return disk.forUpkeep() > 0 ? DiskLevel.DISK_LEVEL_SHORT : DiskLevel.DISK_LEVEL_OUT;

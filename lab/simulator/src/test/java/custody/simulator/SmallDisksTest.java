@@ -78,9 +78,10 @@ final class SmallDisksTest extends Script {
       world.time.runFor(dice.spread(10, 8000));
     }
 
-    assertThat(world.sites())
-        .as("some site was as good as full")
-        .anyMatch(site -> site.disk.leastFreeBytes() < MARGIN_BYTES + 2 * STATE_BYTES);
+    assertThat(world.calls)
+        .as("the work was more than fits")
+        .filteredOn(Call::isAnswered)
+        .anyMatch(call -> call.await().getRefusal().getMessage().contains("short of disk"));
   }
 
   @Test
@@ -184,6 +185,22 @@ final class SmallDisksTest extends Script {
         .contains("sink is short of disk");
     awaitPayment(JOB);
     moveAndWait(z1, z2);
+  }
+
+  @Test
+  void theSinkKeepsDiskForConsumingTheInstructionsThatItAccepts() {
+    createPausedLive(z1, "till");
+    leaveRoomFor(24, sink);
+    long accepted =
+        IntStream.range(0, 60).filter(_ -> !send(z1, "till").await().hasRefusal()).count();
+
+    z1.operator.live().setPaused("till", false).await();
+    until(() -> world.books.live("till").consumed() == accepted);
+
+    assertThat(accepted).isGreaterThan(20);
+    // The inbox's rows may not have been compacted away yet.
+    assertThat(sink.disk.freeBytes() - accepted * 60_000).isGreaterThan(MARGIN_BYTES / 2);
+    awaitPayment(JOB);
   }
 
   @Test

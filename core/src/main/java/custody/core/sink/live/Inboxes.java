@@ -16,7 +16,9 @@ import custody.core.sink.delivery.BankAnswers;
 import custody.core.sink.ledger.LedgerJob;
 import custody.core.sink.ledger.Tables;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableSet;
 import java.util.TreeSet;
 import java.util.function.Predicate;
@@ -41,6 +43,11 @@ public final class Inboxes {
   private final Store store;
   private final BankAnswers answers;
   private final NavigableSet<String> woken = new TreeSet<>();
+
+  /** Of the jobs that have changed since this replica started. No entry is applied by it. */
+  private final Map<String, Long> waitingBytesByJob = new HashMap<>();
+
+  private long waitingBytes;
 
   public Inboxes(Store store) {
     this.store = store;
@@ -68,6 +75,14 @@ public final class Inboxes {
     if (job.isRetired()) {
       answers.keepInboxOf(job);
     }
+    long bytes = job.isRetired() ? 0 : job.live().getInboxBytes();
+    Long before = bytes == 0 ? waitingBytesByJob.remove(id) : waitingBytesByJob.put(id, bytes);
+    waitingBytes += bytes - (before == null ? 0 : before);
+  }
+
+  /** What steps have yet to store again, but for inboxes that are unchanged since its start. */
+  public long waitingBytes() {
+    return waitingBytes;
   }
 
   public boolean hasHadKey(String job, EncryptedInstruction instruction) {
