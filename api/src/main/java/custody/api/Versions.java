@@ -78,7 +78,15 @@ public final class Versions {
             || one.getFingerprint().isEmpty()
             || other.getFingerprint().isEmpty()
             || formerly(one).equals(other)
-            || formerly(other).equals(one));
+            || formerly(other).equals(one)
+            || (one.getInherited()
+                && other.getInherited()
+                && formerly(one).equals(formerly(other))));
+  }
+
+  /** An accepted build as a worker that has it describes it. */
+  public static Code asOffered(Code build) {
+    return build.toBuilder().clearInherited().build();
   }
 
   /** The build as 0.5.0 knows it. */
@@ -88,6 +96,7 @@ public final class Versions {
         : build.toBuilder()
             .setFingerprint(build.getFormerFingerprint())
             .clearFormerFingerprint()
+            .clearInherited()
             .build();
   }
 

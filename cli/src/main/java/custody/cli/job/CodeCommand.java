@@ -53,6 +53,7 @@ public final class CodeCommand {
                   zone -> {
                     ZoneInfo info = await(client.zone(zone).info());
                     Stream.concat(info.getCodeList().stream(), offered(info))
+                        .map(Versions::asOffered)
                         .distinct()
                         .sorted(comparing(Code::getKind).thenComparingInt(Code::getVersion))
                         .forEach(code -> rows.add(cells(zone, info, code)));

@@ -2,15 +2,18 @@ package custody.client.worker;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.hash.HashCode;
 import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.Stream;
 
 /**
  * What tells a build of a job from others.
  *
- * @param present covers all that the job's loader serves from its jars, and their order
+ * @param present covers all that the job's loader serves from its jars, and their order where that
+ *     decides what it serves
  * @param former what 0.5.0 computed for the same jars, by which a zone may have accepted them
  */
 public record Fingerprints(String present, String former) {
@@ -23,11 +26,27 @@ public record Fingerprints(String present, String former) {
     return job.getClass().getClassLoader() instanceof JobLoader loader ? loader.fingerprints : NONE;
   }
 
-  /** {@code named} is the job's own jar, and the libraries that the worker was given. */
-  static Fingerprints of(List<JarCopy> path, List<JarCopy> named) {
+  static Fingerprints of(JobPath path) {
+    Stream<String> jars = path.inFixedOrder().stream().map(it -> it.hash);
     return new Fingerprints(
-        hash(path.stream().map(it -> it.hash)),
-        hash(named.stream().map(it -> it.formerHash).sorted()));
+        hash(Stream.concat(jars, contestedFiles(path))),
+        hash(path.named().stream().map(it -> it.formerHash).sorted()));
+  }
+
+  /** Each name under which jars have different contents, with those in the order served. */
+  private static Stream<String> contestedFiles(JobPath path) {
+    return path.jars().stream()
+        .flatMap(JarCopy::names)
+        .distinct()
+        .sorted()
+        .flatMap(name -> {
+          List<JarCopy> having = path.having(name);
+          if (having.size() < 2) {
+            return Stream.empty();
+          }
+          List<HashCode> contents = having.stream().map(jar -> jar.hashOf(name)).toList();
+          return Set.copyOf(contents).size() == 1 ? Stream.empty() : Stream.of(name + contents);
+        });
   }
 
   private static String hash(Stream<String> ofJars) {

@@ -3,10 +3,6 @@ package custody.client.worker;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
-import java.lang.classfile.ClassFile;
-import java.lang.classfile.constantpool.ClassEntry;
-import java.lang.classfile.constantpool.PoolEntry;
-import java.lang.classfile.constantpool.StringEntry;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -18,17 +14,16 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.jar.JarEntry;
 import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** The jars that a worker is given, each read once. It says which of them make up a job's build. */
 final class GivenJars {
-  /**
-   * @param jars where the job looks, in order
-   * @param named its own jar, and the libraries that the worker was given
-   */
-  record JobPath(List<JarCopy> jars, List<JarCopy> named) {}
+  private static final Logger LOG = LoggerFactory.getLogger(GivenJars.class);
 
   /** The jars that declare jobs, with those jobs' classes. */
   final Map<JarCopy, List<String>> declared = new LinkedHashMap<>();
@@ -77,13 +72,13 @@ final class GivenJars {
   }
 
   void checkAgree(List<JarCopy> jars, JarClasses entries) {
-    withTheirLibraries(jars).forEach(entries::add);
+    withTheirLibraries(jars).stream().filter(it -> !it.isFolder).forEach(entries::add);
   }
 
   JobPath pathOf(JarCopy jar) {
     List<JarCopy> named = Stream.concat(Stream.of(jar), libraries.stream()).toList();
     if (declared.size() == 1) {
-      return new JobPath(withTheirLibraries(all), named);
+      return new JobPath(withTheirLibraries(all), named, List.of(), List.of());
     }
     // A library that is named before the jar may be meant to override it, or to serve another.
     for (JarCopy earlier : all.subList(0, all.indexOf(jar))) {
@@ -91,79 +86,69 @@ final class GivenJars {
         checkAgree(List.of(earlier, jar), JarClasses.ofCodeAndResources());
       }
     }
-    return new JobPath(withJarsOfJobsThatTheyUse(jar, named), named);
+    List<String> own = requireNonNull(declared.get(jar));
+    var otherKinds = new ArrayList<JarCopy>();
+    var earlierVersions = new ArrayList<JarCopy>();
+    declared.forEach((other, classes) -> {
+      if (Collections.disjoint(classes, own)) {
+        otherKinds.add(other);
+      } else if (all.indexOf(other) < all.indexOf(jar)) {
+        earlierVersions.add(other);
+      }
+    });
+    List<JarCopy> path = withThoseThatTheyUse(named, otherKinds);
+    return new JobPath(path, named, beside(path, otherKinds), beside(path, earlierVersions));
+  }
+
+  private List<JarCopy> beside(List<JarCopy> path, List<JarCopy> jars) {
+    return withTheirLibraries(jars).stream().filter(it -> !path.contains(it)).toList();
   }
 
   /**
    * Another job's jar joins the build only if it has a file that the build's code names and lacks.
    * Otherwise one kind's new jar would change the fingerprint of every other.
    */
-  private List<JarCopy> withJarsOfJobsThatTheyUse(JarCopy jar, List<JarCopy> named) {
-    List<String> own = requireNonNull(declared.get(jar));
-    var others = new ArrayList<>(declared.keySet());
-    others.removeIf(it -> it.equals(jar) || !Collections.disjoint(declared.get(it), own));
-    var chosen = new ArrayList<>(named);
-    while (true) {
-      List<JarCopy> path = withTheirLibraries(chosen);
-      JarCopy used =
-          others.stream()
-              .filter(other -> completes(withTheirLibraries(List.of(other)), path))
-              .findFirst()
-              .orElse(null);
-      if (used == null) {
-        return path;
+  private List<JarCopy> withThoseThatTheyUse(List<JarCopy> named, List<JarCopy> others) {
+    var used = new HashSet<JarCopy>();
+    List<JarCopy> path = withTheirLibraries(named);
+    for (int i = 0; i < others.size(); i++) {
+      JarCopy other = others.get(i);
+      Optional<String> file = fileFor(path, beside(path, List.of(other)));
+      if (file.isPresent()) {
+        LOG.info(
+            "The build of {} includes {}, since its code names {}",
+            named.getFirst().original,
+            other.original,
+            file.get());
+        used.add(other);
+        path =
+            withTheirLibraries(
+                Stream.concat(named.stream(), others.stream().filter(used::contains)).toList());
+        i = -1; // Its code may name a file of one that was passed over.
       }
-      others.remove(used);
-      chosen.add(used);
     }
+    return path;
   }
 
-  private boolean completes(List<JarCopy> other, List<JarCopy> path) {
+  private Optional<String> fileFor(List<JarCopy> path, List<JarCopy> other) {
     return path.stream()
-        .flatMap(jar -> references.computeIfAbsent(jar, GivenJars::filesNamedIn).stream())
-        .anyMatch(file ->
-            has(other, file)
-                && !has(path, file)
-                && Job.class.getClassLoader().getResource(file) == null);
+        .flatMap(jar -> references.computeIfAbsent(jar, NamedFiles::in).stream())
+        .filter(file -> other.stream().anyMatch(jar -> adds(jar, file, path)))
+        .findFirst();
   }
 
-  private static boolean has(List<JarCopy> jars, String file) {
-    return jars.stream()
-        .flatMap(jar -> Stream.ofNullable(jar.find(file)))
-        .anyMatch(entry -> !entry.isDirectory());
-  }
-
-  private static Set<String> filesNamedIn(JarCopy jar) {
-    var files = new HashSet<String>();
-    for (JarEntry entry : jar.entries()) {
-      if (JarClasses.isCode(entry.getName())) {
-        try {
-          for (PoolEntry constant : ClassFile.of().parse(jar.read(entry)).constantPool()) {
-            if (constant instanceof ClassEntry named) {
-              files.add(named.asInternalName() + ".class");
-            } else if (constant instanceof StringEntry text) {
-              files.addAll(filesMeantBy(text.stringValue(), entry.getName()));
-            }
-          }
-        } catch (IllegalArgumentException _) {
-          // No loader can define it either, so it needs nothing.
-        }
-      }
+  /** A service's providers are taken from every jar, and any other file from the first. */
+  private static boolean adds(JarCopy jar, String file, List<JarCopy> path) {
+    if (!jar.hasFile(file)) {
+      return false;
     }
-    return files;
+    Stream<JarCopy> having = path.stream().filter(it -> it.hasFile(file));
+    return file.startsWith(NamedFiles.SERVICES)
+        ? having.noneMatch(it -> it.hashOf(file).equals(jar.hashOf(file)))
+        : having.findAny().isEmpty() && Job.class.getClassLoader().getResource(file) == null;
   }
 
-  /** As the name of a resource, of a class or of a bundle. */
-  private static List<String> filesMeantBy(String text, String inClass) {
-    String slashed = text.replace('.', '/');
-    return List.of(
-        text.startsWith("/") ? text.substring(1) : text,
-        inClass.substring(0, inClass.lastIndexOf('/') + 1) + text,
-        slashed + ".class",
-        slashed + ".properties");
-  }
-
-  /** Each is followed by the jars that its manifest names. As Java does, it skips missing ones. */
+  /** Each is followed by what its manifest names. As Java does, it skips what is missing. */
   private List<JarCopy> withTheirLibraries(Collection<JarCopy> jars) {
     var found = new LinkedHashSet<JarCopy>();
     jars.forEach(jar -> addWithItsLibraries(jar, found));
@@ -172,9 +157,19 @@ final class GivenJars {
 
   private void addWithItsLibraries(JarCopy jar, Set<JarCopy> found) {
     if (found.add(jar)) {
-      jar.libraries.stream()
-          .filter(Files::isRegularFile)
-          .forEach(library -> addWithItsLibraries(copyOf(library), found));
+      for (Path library : jar.libraries) {
+        if (Files.isRegularFile(library)) {
+          addWithItsLibraries(copyOf(library), found);
+        } else if (Files.isDirectory(library) && isCopied(library, jar)) {
+          found.add(copies.computeIfAbsent(library.normalize(), JarCopy::ofFolder));
+        }
+      }
     }
+  }
+
+  /** The folder that jars are deployed to, as in {@code Class-Path: .}, has logs and other jobs. */
+  private boolean isCopied(Path folder, JarCopy namedBy) {
+    return Stream.concat(Stream.of(namedBy), all.stream())
+        .noneMatch(jar -> jar.original.toAbsolutePath().normalize().startsWith(folder.normalize()));
   }
 }

@@ -4,13 +4,18 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Comparator.comparing;
 
 import com.google.common.base.Splitter;
+import com.google.common.hash.HashCode;
 import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
+import java.io.BufferedOutputStream;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
+import java.io.File;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
+import java.io.UncheckedIOException;
+import java.nio.file.FileVisitOption;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -20,12 +25,15 @@ import java.util.jar.Attributes.Name;
 import java.util.jar.JarEntry;
 import java.util.jar.JarFile;
 import java.util.jar.Manifest;
+import java.util.stream.Stream;
+import java.util.zip.ZipEntry;
 import java.util.zip.ZipFile;
+import java.util.zip.ZipOutputStream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A jar as it was when the worker read it. The copy is an open file with no name, so nothing can
- * change it, and it ends with the process.
+ * change it, and it ends with the process. A folder is copied as if it were a jar.
  */
 final class JarCopy {
   /** The rest of a manifest differs from one compilation to the next, so no job is shown it. */
@@ -44,6 +52,8 @@ final class JarCopy {
   /** As jobs see it. */
   final Manifest manifest = new Manifest();
 
+  final boolean isFolder;
+
   /** What its manifest names as its class path. */
   final List<Path> libraries;
 
@@ -57,15 +67,29 @@ final class JarCopy {
 
   /** Throws {@link IllegalArgumentException} if the file is no jar, or cannot be copied. */
   static JarCopy of(Path jar) {
-    try (InputStream in = Files.newInputStream(jar)) {
+    return copy(jar, /* isFolder= */ false);
+  }
+
+  static JarCopy ofFolder(Path folder) {
+    return copy(folder, /* isFolder= */ true);
+  }
+
+  private static JarCopy copy(Path jar, boolean isFolder) {
+    try {
       Path copy = Files.createTempFile("custody-jobs", ".jar");
       try {
         try (OutputStream out = Files.newOutputStream(copy)) {
-          in.transferTo(out);
+          if (isFolder) {
+            pack(jar, out);
+          } else {
+            Files.copy(jar, out);
+          }
         }
         int mode = ZipFile.OPEN_READ | ZipFile.OPEN_DELETE;
         return new JarCopy(
-            jar, new JarFile(copy.toFile(), /* verify= */ true, mode, JarFile.runtimeVersion()));
+            jar,
+            isFolder,
+            new JarFile(copy.toFile(), /* verify= */ true, mode, JarFile.runtimeVersion()));
       } finally {
         Files.deleteIfExists(copy);
       }
@@ -77,7 +101,24 @@ final class JarCopy {
     }
   }
 
-  private JarCopy(Path original, JarFile file) throws IOException {
+  private static void pack(Path folder, OutputStream out) throws IOException {
+    try (var zip = new ZipOutputStream(new BufferedOutputStream(out));
+        Stream<Path> files = Files.walk(folder, FileVisitOption.FOLLOW_LINKS)) {
+      for (Path file : files.filter(Files::isRegularFile).toList()) {
+        String name = folder.relativize(file).toString().replace(File.separatorChar, '/');
+        // Kubernetes keeps a mounted folder's files in a dated one, whose name starts with "..".
+        if (!name.startsWith("..") && !name.equalsIgnoreCase(JarFile.MANIFEST_NAME)) {
+          zip.putNextEntry(new ZipEntry(name));
+          Files.copy(file, zip);
+        }
+      }
+    } catch (UncheckedIOException e) {
+      throw e.getCause();
+    }
+  }
+
+  private JarCopy(Path original, boolean isFolder, JarFile file) throws IOException {
+    this.isFolder = isFolder;
     this.original = original;
     this.file = file;
     Attributes all =
@@ -92,6 +133,8 @@ final class JarCopy {
             .splitToStream(Objects.requireNonNullElse(all.getValue(Name.CLASS_PATH), ""))
             .map(original.toUri()::resolve)
             .filter(it -> "file".equals(it.getScheme()))
+            // As for Java, only a name that ends with a slash is a folder's.
+            .filter(it -> it.getPath().endsWith("/") == Files.isDirectory(Path.of(it)))
             .map(Path::of)
             .toList();
     Hasher present = Hashing.sha256().newHasher().putBoolean(file.isMultiRelease());
@@ -111,6 +154,20 @@ final class JarCopy {
   /** In order of name, with those for every release of Java. */
   List<JarEntry> entries() {
     return file.stream().sorted(comparing(JarEntry::getName)).toList();
+  }
+
+  /** All that {@link #find} finds. */
+  Stream<String> names() {
+    return Stream.concat(file.stream(), file.versionedStream()).map(JarEntry::getName);
+  }
+
+  boolean hasFile(String name) {
+    JarEntry entry = find(name);
+    return entry != null && !entry.isDirectory();
+  }
+
+  HashCode hashOf(String name) {
+    return Hashing.sha256().hashBytes(read(Objects.requireNonNull(find(name))));
   }
 
   /** The entry that this release of Java takes for the name. */

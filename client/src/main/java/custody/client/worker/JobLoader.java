@@ -1,17 +1,18 @@
 package custody.client.worker;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.base.Splitter;
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.ListMultimap;
+import com.google.common.hash.HashCode;
+import com.google.common.hash.Hashing;
+import com.google.common.io.MoreFiles;
 import java.io.File;
-import java.io.FileNotFoundException;
 import java.io.IOException;
-import java.io.InputStream;
 import java.net.MalformedURLException;
-import java.net.URI;
-import java.net.URISyntaxException;
 import java.net.URL;
 import java.net.URLClassLoader;
-import java.net.URLConnection;
-import java.net.URLStreamHandler;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.CodeSource;
@@ -27,7 +28,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * J4: a class path with a job's jars first, and the worker's own libraries after them. Those are
  * loaded afresh, so that they too link against the job's versions. Of the job's jars it serves just
- * what it has hashed, in that order.
+ * what it has hashed. If the job asks for a file that lies beside its build, the step fails.
  */
 final class JobLoader extends URLClassLoader {
   /**
@@ -45,17 +46,32 @@ final class JobLoader extends URLClassLoader {
 
   final Fingerprints fingerprints;
 
-  private final List<JarCopy> jars;
+  private final JobPath path;
 
-  /** The folders that the jars' manifests name. Nothing is loaded from them. */
-  private final URLClassLoader folders;
+  /** By each jar of the build, the folders that its manifest names and that were not copied. */
+  private final ListMultimap<JarCopy, Path> folders = ArrayListMultimap.create();
 
-  JobLoader(GivenJars.JobPath path) {
+  /** It stays, since the job's code may have kept what it made of the lack. */
+  private volatile @Nullable String refusal;
+
+  JobLoader(JobPath path) {
     super("jobs", urls(workersLibraries()), getPlatformClassLoader());
-    this.jars = path.jars();
-    this.fingerprints = Fingerprints.of(jars, path.named());
-    Stream<Path> named = jars.stream().flatMap(jar -> jar.libraries.stream());
-    this.folders = new URLClassLoader(urls(named.filter(Files::isDirectory)), null);
+    this.path = path;
+    this.fingerprints = Fingerprints.of(path);
+    List<Path> copied = path.jars().stream().map(jar -> jar.original).toList();
+    for (JarCopy jar : path.jars()) {
+      jar.libraries.stream()
+          .filter(it -> Files.isDirectory(it) && !copied.contains(it.normalize()))
+          .forEach(folder -> folders.put(jar, folder));
+    }
+  }
+
+  /**
+   * Once the job's code has been refused a file, none of its results may be used. It may have
+   * caught the error, as {@code ResourceBundle} does, and would then pay by a default.
+   */
+  static @Nullable String refusalOf(Job job) {
+    return job.getClass().getClassLoader() instanceof JobLoader loader ? loader.refusal : null;
   }
 
   private static Stream<Path> workersLibraries() {
@@ -84,22 +100,29 @@ final class JobLoader extends URLClassLoader {
     try {
       return isShared ? WORKERS.loadClass(name) : define(name);
     } catch (ClassNotFoundException _) {
-      return isShared ? define(name) : WORKERS.loadClass(name);
+      try {
+        return isShared ? define(name) : WORKERS.loadClass(name);
+      } catch (ClassNotFoundException e) {
+        refuseIfIn(path.otherKinds(), fileOf(name), List.of());
+        throw e;
+      }
     }
   }
 
+  private static String fileOf(String className) {
+    return className.replace('.', '/') + ".class";
+  }
+
   private Class<?> define(String name) throws ClassNotFoundException {
-    String file = name.replace('.', '/') + ".class";
-    for (JarCopy jar : jars) {
-      JarEntry entry = jar.find(file);
-      if (entry != null) {
-        byte[] bytes = jar.read(entry);
-        definePackageOf(name, jar);
-        var source = new CodeSource(url(jar.original), entry.getCodeSigners());
-        return defineClass(name, bytes, 0, bytes.length, source);
-      }
+    JarCopy jar = firstHaving(fileOf(name));
+    if (jar == null) {
+      return super.findClass(name);
     }
-    return super.findClass(name);
+    JarEntry entry = requireNonNull(jar.find(fileOf(name)));
+    byte[] bytes = jar.read(entry);
+    definePackageOf(name, jar);
+    var source = new CodeSource(url(jar.original), entry.getCodeSigners());
+    return defineClass(name, bytes, 0, bytes.length, source);
   }
 
   private synchronized void definePackageOf(String className, JarCopy jar) {
@@ -111,70 +134,64 @@ final class JobLoader extends URLClassLoader {
 
   @Override
   public @Nullable URL findResource(String name) {
-    URL found = inJars(name).findFirst().orElseGet(() -> super.findResource(name));
+    JarCopy jar = firstHaving(name);
+    URL found = jar == null ? super.findResource(name) : JarUrls.of(jar, name);
     if (found == null) {
-      refuseIfInFolder(name);
+      refuseIfIn(path.otherKinds(), name, List.of());
+      refuseIfIn(path.earlierVersions(), name, List.of());
     }
     return found;
   }
 
   @Override
   public Enumeration<URL> findResources(String name) throws IOException {
-    var found = new ArrayList<>(inJars(name).toList());
+    List<JarCopy> having = path.having(name);
+    refuseIfInFolderOf(path.jars(), name, having);
+    refuseIfIn(path.otherKinds(), name, having);
+    var found = new ArrayList<>(having.stream().map(jar -> JarUrls.of(jar, name)).toList());
     super.findResources(name).asIterator().forEachRemaining(found::add);
     return Collections.enumeration(found);
   }
 
-  /**
-   * A job that is told of no such file might pay by a default. It is an Error, since code that
-   * looks for optional files often catches every Exception.
-   */
-  private void refuseIfInFolder(String name) {
-    URL elsewhere = folders.findResource(name);
-    if (elsewhere != null) {
-      throw new LinkageError(
-          "%s is in a folder, which is no part of a job's build: put it in a jar"
-              .formatted(elsewhere));
+  private @Nullable JarCopy firstHaving(String name) {
+    List<JarCopy> jars = path.jars();
+    List<JarCopy> first = path.having(name).stream().limit(1).toList();
+    int passed = first.isEmpty() ? jars.size() : jars.indexOf(first.getFirst());
+    refuseIfInFolderOf(jars.subList(0, passed), name, first);
+    return first.isEmpty() ? null : first.getFirst();
+  }
+
+  private void refuseIfIn(List<JarCopy> leftOut, String name, List<JarCopy> served) {
+    for (JarCopy jar : leftOut) {
+      if (jar.hasFile(name)) {
+        refuseUnlessServed(name, jar.original, jar.hashOf(name), served);
+      }
     }
   }
 
-  private Stream<URL> inJars(String name) {
-    return jars.stream().filter(jar -> jar.find(name) != null).map(jar -> resource(jar, name));
-  }
-
-  /** It has a scheme of its own, since a {@code jar:} URL leads to the file on the disk. */
-  private static URL resource(JarCopy jar, String name) {
-    try {
-      var uri = new URI("custody-jar", null, "/" + jar.hash + "/" + name, null);
-      return URL.of(uri, new Resources(jar));
-    } catch (URISyntaxException | MalformedURLException e) {
-      throw new IllegalArgumentException(e);
-    }
-  }
-
-  private static final class Resources extends URLStreamHandler {
-    private final JarCopy jar;
-
-    Resources(JarCopy jar) {
-      this.jar = jar;
-    }
-
-    @Override
-    protected URLConnection openConnection(URL resource) {
-      return new URLConnection(resource) {
-        @Override
-        public void connect() {}
-
-        @Override
-        public InputStream getInputStream() throws IOException {
-          String path = URI.create(resource.getPath()).getPath();
-          JarEntry entry = jar.find(path.substring(path.indexOf('/', 1) + 1));
-          if (entry == null) {
-            throw new FileNotFoundException(resource.toString());
-          }
-          return jar.open(entry);
+  private void refuseIfInFolderOf(List<JarCopy> jars, String name, List<JarCopy> served) {
+    for (Path folder : jars.stream().flatMap(jar -> folders.get(jar).stream()).toList()) {
+      var file = new File(folder.toFile(), name);
+      try {
+        if (file.isFile()) {
+          HashCode contents = MoreFiles.asByteSource(file.toPath()).hash(Hashing.sha256());
+          refuseUnlessServed(name, folder, contents, served);
         }
-      };
+      } catch (IOException _) {
+        // An ordinary class path would not serve it either.
+      }
+    }
+  }
+
+  private void refuseUnlessServed(
+      String name, Path place, HashCode contents, List<JarCopy> served) {
+    if (!JobPath.isNote(name)
+        && !name.equals(Jobs.SERVICE_FILE)
+        && served.stream().noneMatch(jar -> jar.hashOf(name).equals(contents))) {
+      refusal =
+          "the job asked for %s, which is in %s, outside its build: move that file to the job's jar or to a library, or run the job on a worker that lacks it"
+              .formatted(name, place);
+      throw new LinkageError(refusal);
     }
   }
 }

@@ -163,7 +163,9 @@ final class QueryRunner implements AutoCloseable {
     call.setThread(Thread.currentThread());
     Thread.currentThread().setContextClassLoader(call.job.getClass().getClassLoader());
     try {
-      call.result = call.task.compute(call.job);
+      Computed result = call.task.compute(call.job);
+      String refusal = JobLoader.refusalOf(call.job);
+      call.result = refusal == null ? result : new Computed.Failed(call.task, refusal);
     } catch (Throwable e) {
       String problem = "the query threw an exception that itself threw " + e.getClass().getName();
       call.result = new Computed.Failed(call.task, problem);

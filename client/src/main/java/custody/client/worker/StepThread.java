@@ -177,19 +177,27 @@ final class StepThread implements LiveJob {
   @Override
   public Step step(ByteString state, long number) throws Exception {
     onCall(number);
-    return job.step(state, number);
+    return vouched(job.step(state, number));
   }
 
   @Override
   public Step step(ByteString state, StepContext context) throws Exception {
     onCall(context.number());
-    return ((LiveJob) job).step(state, context);
+    return vouched(((LiveJob) job).step(state, context));
   }
 
   @Override
   public ByteString upgrade(ByteString state, int fromVersion) throws Exception {
     onCall(-1);
-    return job.upgrade(state, fromVersion);
+    return vouched(job.upgrade(state, fromVersion));
+  }
+
+  private <T> T vouched(T result) {
+    String refusal = JobLoader.refusalOf(job);
+    if (refusal != null) {
+      throw new LinkageError(refusal);
+    }
+    return result;
   }
 
   private void onCall(long number) {

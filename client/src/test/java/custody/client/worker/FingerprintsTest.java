@@ -2,12 +2,14 @@ package custody.client.worker;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.collect.Collections2;
 import java.io.IOException;
 import java.io.InputStream;
+import java.lang.ref.Reference;
+import java.net.URI;
 import java.net.URL;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -21,6 +23,7 @@ import java.util.TreeMap;
 import java.util.jar.JarEntry;
 import java.util.jar.JarFile;
 import java.util.jar.JarOutputStream;
+import java.util.stream.Stream;
 import javax.tools.ToolProvider;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
@@ -42,7 +45,8 @@ class FingerprintsTest {
     var sources = new ArrayList<>(List.of("-proc:none", source("Rates", "{ static int fee; }")));
     Map.of("Loan", "0", "Mortgage", "Rates.fee", "Card", "\"/loans.csv\".intern().length()")
         .forEach((name, uses) -> sources.add(jobSource(name, uses)));
-    sources.add(jobSource("Wire", "0"));
+    sources.add(jobSource("Wire", "\"version\".hashCode()"));
+    sources.add(jobSource("Swap", "java.util.ServiceLoader.load(Runnable.class).hashCode()"));
     assertThat(
             ToolProvider.getSystemJavaCompiler()
                 .run(null, null, null, sources.toArray(String[]::new)))
@@ -86,7 +90,7 @@ class FingerprintsTest {
     put("named", "named.csv", "3");
     put("first", "fees.csv", "4");
     put("second", "fees.csv", "5");
-    for (String kind : List.of("Mortgage", "Card", "Wire")) {
+    for (String kind : List.of("Mortgage", "Card", "Wire", "Swap")) {
       put(kind, SERVICES, kind + "\n");
       putClasses(kind, kind);
     }
@@ -100,7 +104,7 @@ class FingerprintsTest {
     int changedReads = 0;
     for (Map<String, byte[]> entries : jars.values()) {
       for (String name : List.copyOf(entries.keySet())) {
-        byte[] old = entries.get(name);
+        byte[] old = requireNonNull(entries.get(name));
         for (byte[] changed : changesOf(name, old)) {
           entries.put(name, changed);
           changedReads += compare(before, builds(given), name);
@@ -137,12 +141,13 @@ class FingerprintsTest {
   /** Returns how many of the kinds read something else. */
   private static int compare(Map<String, Build> before, Map<String, Build> after, String change) {
     int changed = 0;
-    for (String kind : before.keySet()) {
-      if (!before.get(kind).reads().equals(after.get(kind).reads())) {
+    for (var was : before.entrySet()) {
+      Build is = requireNonNull(after.get(was.getKey()));
+      if (!was.getValue().reads().equals(is.reads())) {
         changed++;
-        assertThat(after.get(kind).fingerprint())
-            .as("%s, after a change of %s", kind, change)
-            .isNotEqualTo(before.get(kind).fingerprint());
+        assertThat(is.fingerprint())
+            .as("%s, after a change of %s", was.getKey(), change)
+            .isNotEqualTo(was.getValue().fingerprint());
       }
     }
     return changed;
@@ -150,22 +155,50 @@ class FingerprintsTest {
 
   @Test
   void aJobStillFindsWhatItNamesInAnotherJobsJarAndOtherJobsDoNotDependOnThat() throws IOException {
-    Map<String, Build> together = builds(List.of("loans", "Mortgage", "Card", "Wire"));
+    put("loans", "version.properties", "build=1");
+    put("loans", "META-INF/services/java.lang.Runnable", "Rates");
+    String[] all = {"loans", "Mortgage", "Card", "Wire", "Swap"};
 
-    assertThat(together.get("Mortgage").reads().get("Rates.class")).hasSize(1);
-    assertThat(together.get("Card").reads().get("loans.csv")).containsExactly(hex("2"));
-    assertThat(together.get("Wire")).isEqualTo(builds(List.of("Wire")).get("Wire"));
-    assertThat(together.get("Loan")).isEqualTo(builds(List.of("loans")).get("Loan"));
+    assertThat(build("Mortgage", all).reads().get("Rates.class")).hasSize(1);
+    assertThat(build("Card", all).reads().get("loans.csv")).containsExactly(hex("2"));
+    assertThat(build("Swap", all).reads().get("META-INF/services/java.lang.Runnable")).hasSize(1);
+    assertThat(build("Wire", all)).isEqualTo(build("Wire", "Wire"));
+    assertThat(build("Loan", all)).isEqualTo(build("Loan", "loans"));
+  }
+
+  @Test
+  void anOrderThatDecidesNothingDoesNotCountNorDoesASecondJarOfJobs() throws IOException {
+    for (String jar : List.of("Wire", "first", "named")) {
+      put(jar, JarFile.MANIFEST_NAME, "Implementation-Title: " + jar + "\n");
+      put(jar, "META-INF/LICENSE", jar);
+      put(jar, "same.csv", "1");
+    }
+    Build wire = build("Wire", "first", "named", "Wire");
+
+    assertThat(build("Wire", "Wire", "named", "first")).isEqualTo(wire);
+    assertThat(build("Wire", "first", "named", "Wire", "Swap")).isEqualTo(wire);
+  }
+
+  @Test
+  void aResourceOpensFromTheTextOfItsUrl() throws IOException {
+    ClassLoader loader = load(List.of("loans")).getFirst().getClass().getClassLoader();
+    String url = requireNonNull(loader.getResource("a b/50%.csv")).toString();
+
+    try (InputStream in = URI.create(url).toURL().openStream()) {
+      assertThat(in).hasContent("1");
+    } finally {
+      Reference.reachabilityFence(loader);
+    }
   }
 
   @Test
   void aJarThatIsOverwrittenOrReplacedUnderARunningWorkerChangesNothing() throws Exception {
-    Map<String, List<String>> before = builds(List.of("loans")).get("Loan").reads();
+    Map<String, List<String>> before = build("Loan", "loans").reads();
     Job running = load(List.of("loans")).getFirst();
 
     put("loans", "licence-fees.csv", "999");
     put("named", "named.csv", "999");
-    jars.get("loans").remove("Rates.class");
+    requireNonNull(jars.get("loans")).remove("Rates.class");
     Files.delete(directory.resolve("named.jar"));
     writeJars();
 
@@ -174,12 +207,16 @@ class FingerprintsTest {
   }
 
   @Test
-  void aFileInAFolderThatAManifestNamesIsRefusedAndNotPassedOver() throws IOException {
-    Files.writeString(Files.createDirectory(directory.resolve("tables")).resolve("rates.csv"), "9");
-    ClassLoader loader = load(List.of("loans")).getFirst().getClass().getClassLoader();
+  void aFolderThatAManifestNamesIsPartOfTheBuild() throws IOException {
+    Path fees = Files.createDirectory(directory.resolve("tables")).resolve("fees.csv");
+    Files.writeString(fees, "9");
+    Build before = build("Loan", "first", "loans");
+    assertThat(build("Loan", "loans", "first").reads().get("fees.csv"))
+        .containsExactly(hex("9"), hex("4"));
 
-    assertThatThrownBy(() -> loader.getResource("rates.csv"))
-        .hasMessageContaining("put it in a jar");
+    Files.writeString(fees, "8");
+
+    assertThat(build("Loan", "first", "loans").fingerprint()).isNotEqualTo(before.fingerprint());
   }
 
   @Test
@@ -193,11 +230,16 @@ class FingerprintsTest {
             .map(it -> JarCopy.of(directory.resolve(it + ".jar")))
             .toList();
 
-    assertThat(Fingerprints.of(copies, copies).former()).isEqualTo("ba5944603e31df2b");
+    assertThat(Fingerprints.of(new JobPath(copies, copies, List.of(), List.of())).former())
+        .isEqualTo("ba5944603e31df2b");
   }
 
   /** {@code reads} has, by name, the contents of each resource that the job finds, in order. */
   private record Build(String fingerprint, Map<String, List<String>> reads) {}
+
+  private Build build(String kind, String... given) throws IOException {
+    return requireNonNull(builds(List.of(given)).get(kind));
+  }
 
   private Map<String, Build> builds(List<String> given) throws IOException {
     var builds = new TreeMap<String, Build>();
@@ -218,7 +260,7 @@ class FingerprintsTest {
     jars.values().forEach(it -> names.addAll(it.keySet()));
     for (String name : names) {
       var contents = new ArrayList<String>();
-      for (URL found : Collections.list(job.getClass().getClassLoader().getResources(name))) {
+      for (URL found : served(job.getClass().getClassLoader(), name)) {
         try (InputStream in = found.openStream()) {
           contents.add(HexFormat.of().formatHex(in.readAllBytes()));
         }
@@ -226,6 +268,20 @@ class FingerprintsTest {
       reads.put(name, contents);
     }
     return reads;
+  }
+
+  /** A refusal fails the step. The job may still get the first of the files without one. */
+  private static List<URL> served(ClassLoader loader, String name) throws IOException {
+    try {
+      return Collections.list(loader.getResources(name));
+    } catch (LinkageError _) {
+      try {
+        return Stream.ofNullable(loader.getResource(name)).toList();
+      } catch (LinkageError e) {
+        assertThat(e).hasMessageContaining("outside its build");
+        return List.of();
+      }
+    }
   }
 
   private static String hex(String text) {
@@ -238,7 +294,8 @@ class FingerprintsTest {
 
   private void putClasses(String jar, String... names) throws IOException {
     for (String name : names) {
-      jars.get(jar).put(name + ".class", Files.readAllBytes(classes.resolve(name + ".class")));
+      requireNonNull(jars.get(jar))
+          .put(name + ".class", Files.readAllBytes(classes.resolve(name + ".class")));
     }
   }
 

@@ -18,6 +18,9 @@ import org.junit.jupiter.api.io.TempDir;
 
 @Timeout(60)
 class JobLoaderTest {
+  private static final String GERMAN_FEE =
+      "Long.parseLong(java.util.ResourceBundle.getBundle(\"fees\", java.util.Locale.GERMAN).getString(\"fee\"))";
+
   @TempDir Path directory;
 
   /** Of the jar that is being made, and of its job. */
@@ -108,11 +111,41 @@ class JobLoaderTest {
         .hasMessageContaining("versions of fees.properties");
   }
 
+  @Test
+  void aStepFailsIfItAsksForAFileOfAnotherJobsJarEvenIfTheErrorIsCaught() throws Exception {
+    write("fees.properties", "fee=999");
+    Path card = jarThatPays(GERMAN_FEE);
+    name = "Wire";
+    write("fees_de.properties", "fee=100");
+    List<Job> jobs = Jobs.load(List.of(card, jarThatPays("1")));
+
+    assertThat(resultOf(jobs.getFirst()).toString()).contains("fees_de.properties", "Wire.jar");
+    assertThat(amountOf(jobs.getLast())).isOne();
+  }
+
+  @Test
+  void orOfTheFolderThatItsJarIsIn() throws Exception {
+    write("fees.properties", "fee=999");
+    Path card = jarThatPays(GERMAN_FEE);
+    Path manifest = Files.writeString(directory.resolve("manifest"), "Class-Path: .\n");
+    run("jar", "ufm", card.toString(), manifest.toString());
+    assertThat(amountOf(Jobs.load(List.of(card)).getFirst())).isEqualTo(999);
+
+    Files.writeString(directory.resolve("fees_de.properties"), "fee=100");
+
+    assertThat(resultOf(Jobs.load(List.of(card)).getFirst()).toString())
+        .contains("fees_de.properties", "outside its build");
+  }
+
   private long amountOf(String expression) throws Exception {
     return amountOf(Jobs.load(List.of(jarThatPays(expression))).getFirst());
   }
 
   private static long amountOf(Job job) throws InterruptedException {
+    return ((Computed.Stepped) resultOf(job)).writes().getFirst().getEffects(0).getAmount();
+  }
+
+  private static Computed resultOf(Job job) throws InterruptedException {
     var wakes = new Semaphore(0);
     var results = new ArrayList<Computed>();
 
@@ -123,7 +156,7 @@ class JobLoaderTest {
       wakes.acquire();
       runner.collect(results::add);
     }
-    return ((Computed.Stepped) results.getFirst()).writes().getFirst().getEffects(0).getAmount();
+    return results.getFirst();
   }
 
   private Path jarThatPays(String amount) throws IOException {

@@ -116,21 +116,56 @@ public final class AcceptedCode {
     for (Code build : worker.getCodeList()) {
       var builds = new ArrayList<>(byKind.getOrDefault(build.getKind(), List.of()));
       Code former = Versions.formerly(build);
-      if (builds.isEmpty() || builds.contains(build)) {
+      Code inherited = build.toBuilder().setInherited(!build.equals(former)).build();
+      if (builds.isEmpty() || build.getFingerprint().isEmpty()) {
         continue;
       }
-      if (isBlank(builds) && build.getVersion() == Versions.FIRST) {
-        put(List.of(build));
+      if (isListed(build)) {
+        dropBlank(build);
       } else if (builds.contains(former)) {
-        builds.set(builds.indexOf(former), build);
+        builds.set(builds.indexOf(former), inherited);
+        put(builds);
+        dropBlank(build);
+      } else if (builds.contains(blank(build))) {
+        builds.set(builds.indexOf(blank(build)), logged.contains(former) ? inherited : build);
         put(builds);
       } else if (logged.contains(former)
           && Versions.formerly(builds).contains(former)
           && all().size() < MOST_BUILDS) {
         // It has run as an accepted build, though another worker's jars differ from its own.
-        add(build);
+        add(inherited);
       }
     }
+  }
+
+  /**
+   * A build with no fingerprint matches every jar. So it is listed only while its version has no
+   * other, which a worker with no fingerprint would match too.
+   */
+  void accept(Code build) {
+    if (build.getFingerprint().isEmpty()) {
+      if (!has(build.getKind(), build.getVersion())) {
+        add(build);
+      }
+    } else if (!isListed(build)) {
+      add(build);
+      dropBlank(build);
+    }
+  }
+
+  private boolean isListed(Code build) {
+    return of(build.getKind()).stream().map(Versions::asOffered).anyMatch(build::equals);
+  }
+
+  private void dropBlank(Code beside) {
+    var builds = new ArrayList<>(of(beside.getKind()));
+    if (builds.remove(blank(beside))) {
+      put(builds);
+    }
+  }
+
+  private static Code blank(Code build) {
+    return Code.newBuilder().setKind(build.getKind()).setVersion(build.getVersion()).build();
   }
 
   /** Only the oldest version is taken, since the zone's other workers may lack the rest. */

@@ -102,14 +102,18 @@ public final class Workforce {
     return code;
   }
 
-  void setCode(SetCodeRequest change) {
+  void setCode(SetCodeRequest change, Format format) {
     String kind = change.getCode().getKind();
     int version = change.getCode().getVersion();
     if (change.getDrop()) {
       code.drop(kind, version);
     } else {
       having(kind).forEach(worker -> requireHas(get(worker), kind, version));
-      code.add(change.getCode());
+      if (format.has(Feature.PINNED_BUILDS)) {
+        code.accept(Versions.asOffered(change.getCode()));
+      } else {
+        code.add(change.getCode());
+      }
     }
     index();
   }

@@ -281,7 +281,7 @@ public final class ZoneState {
         return new Applied(null, holder.change(command.getChange()));
       }
       case RETIRE -> holder.retire(command.getRetire());
-      case SET_CODE -> workers.setCode(command.getSetCode());
+      case SET_CODE -> workers.setCode(command.getSetCode(), format());
       case JOIN_WORKER -> workers.join(command.getJoinWorker(), format());
       case QUARANTINE -> workers.quarantine(command.getQuarantine(), usesFormat4());
       case NOTE_SIZES -> sizes().note(command.getNoteSizes());

@@ -251,6 +251,73 @@ final class VersionsTest extends Script {
   }
 
   @Test
+  @StartsWithFormat(
+      number = 7,
+      sites = {"z1", "z2"})
+  void zonesThatSharedAFormerFingerprintShareTheBuildOnceFinalized() {
+    restartWith(z1, new Fingerprints("one", "former"));
+    restartWith(z2, new Fingerprints("other", "former"));
+    z1.finalizeFormat();
+    z2.finalizeFormat();
+    assertPaysIn(z1);
+
+    moveAndWait(z1, z2);
+    moveAndWait(z2, z1);
+
+    restartWith(z1, new Fingerprints("other", "former"));
+    assertPaysNothingFor(20);
+    restartWith(z1, new Fingerprints("one", "former"));
+    assertPaysIn(z1);
+  }
+
+  @Test
+  void zonesThatNeverSharedABuildDoNotByItsFormerFingerprint() {
+    restartWith(z1, new Fingerprints("one", "former"));
+    restartWith(z2, new Fingerprints("other", "former"));
+    assertPaysIn(z1);
+
+    assertThat(z1.operator.move(JOB, "z2").await().getMove().getDetail())
+        .contains("z2 has another build of version 1");
+  }
+
+  @Test
+  void acceptingAWorkerWithNoFingerprintAcceptsNoJar() {
+    restartWith(z1, "first");
+    restartWith(z1, "");
+    assertThat(z1.operator.live().accept(KIND, 1).await().getSetCode().getChanged()).isFalse();
+
+    assertRunsOnly("first");
+  }
+
+  @Test
+  @StartsWithFormat(number = 7, sites = "z1")
+  void norDoesHavingAcceptedOneBeforeTheZoneWasFinalized() {
+    restartWith(z1, "first");
+    restartWith(z1, "");
+    assertThat(z1.operator.live().accept(KIND, 1).await().getSetCode().getChanged()).isTrue();
+    restartWith(z1, new Fingerprints("present", "first"));
+    z1.finalizeFormat();
+    seconds(2);
+
+    assertRunsOnly("first");
+  }
+
+  @Test
+  void theFirstJarOfEachVersionThatHasNoFingerprintSetsIt() {
+    release(z1, z2);
+    restartWith(z1, "first");
+
+    assertRunsOnly("first");
+  }
+
+  private void assertRunsOnly(String build) {
+    restartWith(z1, "changed");
+    assertPaysNothingFor(20);
+    restartWith(z1, build);
+    assertPaysIn(z1);
+  }
+
+  @Test
   void aNewVersionTakesNoStepUntilItsFirstStepIsShipped() {
     SimulatedOffsite offsite = sink.setUpOffsiteLog();
     var recovery = new SinkRecovery(world, sink);
