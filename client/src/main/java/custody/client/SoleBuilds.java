@@ -8,6 +8,7 @@ import custody.api.GetZoneRequest;
 import custody.api.Request;
 import custody.api.ResolveInDoubtRequest;
 import custody.api.Site;
+import custody.api.Versions;
 import java.time.Duration;
 import java.util.List;
 import java.util.Set;
@@ -43,6 +44,7 @@ final class SoleBuilds {
 
   static List<String> withSeveral(List<Code> builds) {
     return builds.stream()
+        .map(Versions::asOffered)
         .collect(groupingBy(code -> List.of(code.getKind(), code.getVersion()), toSet()))
         .values()
         .stream()

@@ -13,6 +13,7 @@ final class SoleBuildsTest {
         List.of(
             build("loan", 1, "a"),
             build("loan", 1, "a"),
+            build("loan", 1, "a").toBuilder().setInherited(true).build(),
             build("loan", 2, "b"),
             build("fee", 1, "a"),
             build("fee", 1, "c"));
