@@ -6,7 +6,7 @@
 
 **Cause.** Only the sink knows of a pause, and the list asked only the zone.
 
-**Fix.** It asks the sink about each 1,000 jobs. If that fails, it still lists them all, as `running or paused`, and exits with 3.
+**Fix.** It asks the sink about each 1,000 jobs. If that fails, it still lists them all, as `running or paused`, and exits with 3. The list of all zones says the same of a silent shard's jobs, which a tester of the fix found missing.
 
 **Test.** `UnknownAnswersTest.aZonesListAsksTheSinkForPauses`.
 

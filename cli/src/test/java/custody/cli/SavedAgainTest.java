@@ -108,6 +108,7 @@ class SavedAgainTest {
     importing("00412878", "904", "").exits(0);
     importing("2027-01-10", "2027-10-01", "").exits(0);
     importing("+49151", "2027.10", "").exits(0);
+    importing("-0", "000", "").exits(0);
     for (String key :
         List.of(
             "0417",

@@ -101,7 +101,7 @@ class UnknownAnswersTest {
 
   private void haltTheSink() {
     answer((request, reply) -> {
-      if (request.hasGetHeads()) {
+      if (request.hasGetHeads() || request.hasListHeads()) {
         refuse(reply);
       }
     });
@@ -162,6 +162,7 @@ class UnknownAnswersTest {
 
     haltTheSink();
     sites.run("job list --zone=z01").exits(3).says("running or paused", "halted");
+    sites.run("job list").exits(3).says("running or paused", "halted");
   }
 
   @Test

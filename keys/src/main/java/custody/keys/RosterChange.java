@@ -38,6 +38,10 @@ public record RosterChange(SiteChange change, boolean acceptsRisk) {
   public Outcome apply(List<String> revoked) {
     Site zone = change.description();
     revoked.forEach(key -> checkOwner(zone, key));
+    Site revoking = zone.toBuilder().addAllRevokedKeys(revoked).build();
+    if (!revoked.isEmpty()) {
+      checkNoneRevokedInUse(revoking);
+    }
     long lastSigned = Rotation.roster(change.directory()).version();
     change.tellItself();
     Roster before = change.sites().roster(zone.getName());
@@ -64,7 +68,6 @@ public record RosterChange(SiteChange change, boolean acceptsRisk) {
     }
     checkDistinct(keys);
     checkNoneRevived(zone, before, keys);
-    Site revoking = zone.toBuilder().addAllRevokedKeys(revoked).build();
     keys.forEach(key -> checkNotRevoked(revoking, key, obstacleByKey.get(key)));
     // A roster that was signed but never installed is superseded too.
     Roster roster =
@@ -78,6 +81,20 @@ public record RosterChange(SiteChange change, boolean acceptsRisk) {
         .sorted(Comparator.comparing(Shards::isSink))
         .forEach(site -> awaitAt(site, roster));
     return new Outcome(before, roster, told, unasked);
+  }
+
+  /** The usual mistake is refused before anything is sent or written. */
+  private void checkNoneRevokedInUse(Site revoking) {
+    List<String> inUse = Rotation.installedRoster(change.directory()).keys();
+    for (Replica replica : askSigners(revoking)) {
+      ReplicaInfo info = replica.info();
+      if (info != null
+          && info.getSigningProblem().isEmpty()
+          && info.getSigningKeysCount() > 0
+          && inUse.contains(info.getSigningKeysList().getLast())) {
+        checkNotRevoked(revoking, info.getSigningKeysList().getLast(), null);
+      }
+    }
   }
 
   /** A replica answers without waiting long for its token, which may take seconds to open. */

@@ -29,8 +29,8 @@ public record CellValue(String value, String layout, List<Integer> parts) {
   /** Null for any other text. */
   public static @Nullable CellValue of(String name) {
     if (NUMBER.matcher(name).matches()) {
-      String plain = new BigDecimal(name.replace(',', '.')).stripTrailingZeros().toPlainString();
-      return new CellValue(plain, "", List.of());
+      BigDecimal size = new BigDecimal(name.replace(',', '.')).abs().stripTrailingZeros();
+      return new CellValue((name.startsWith("-") ? "-" : "") + size.toPlainString(), "", List.of());
     }
     String text = name.toLowerCase(Locale.ROOT);
     var date = DATE.matcher(text);

@@ -2,6 +2,7 @@ package custody.cli.job;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.AbstractIterator;
 import com.google.common.collect.Streams;
 import com.google.protobuf.ByteString;
 import custody.api.Caller;
@@ -22,6 +23,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -93,15 +95,29 @@ final class JobList {
     if (!Shards.isSink(site)) {
       return client.zone(site).jobs(labels).map(job -> new Sighting(job, null));
     }
-    return client
-        .sink()
-        .shard(site)
-        .heads()
+    return headsOf(site)
         .filter(job -> job.hasHead() && hasLabels(job.getHead(), labels))
         .map(job ->
             new Sighting(
                 JobInfo.newBuilder().setJob(job.getJob()).setPaused(job.getPaused()).build(),
                 job.getHead()));
+  }
+
+  /** A merge reads ahead, so a shard's failure is noted before any row that it lacks is ended. */
+  private Stream<SinkJob> headsOf(String shard) {
+    Iterator<SinkJob> heads = client.sink().shard(shard).heads().iterator();
+    return Streams.stream(
+        new AbstractIterator<SinkJob>() {
+          @Override
+          protected @Nullable SinkJob computeNext() {
+            try {
+              return heads.hasNext() ? heads.next() : endOfData();
+            } catch (CustodyException e) {
+              silentSites.put(shard, e);
+              throw e;
+            }
+          }
+        });
   }
 
   /** Only the sink knows of a pause. If it cannot tell, the list goes on, and fails at its end. */
@@ -178,9 +194,16 @@ final class JobList {
     Choice choice = choose(ofOneJob);
     // Only the sink knows of every pause.
     boolean isPaused = ofOneJob.stream().anyMatch(it -> it.job().getPaused());
+    boolean isAtSink = ofOneJob.stream().anyMatch(it -> it.head() != null);
     ofOneJob.clear();
     for (JobInfo listed : choice.rows()) {
-      JobInfo row = listed.toBuilder().setPaused(isPaused).build();
+      JobInfo.Builder whole = listed.toBuilder().setPaused(isPaused);
+      CustodyException silence =
+          silentSites.get(client.directory().shards().siteOf(listed.getJob()));
+      if (silence != null && !isAtSink) {
+        whole.setSinkProblem(silence.getMessage());
+      }
+      JobInfo row = whole.build();
       coming.add(new Coming(row.getZone(), true, CompletableFuture.completedFuture(row)));
     }
     Head head = choice.toLookUp();

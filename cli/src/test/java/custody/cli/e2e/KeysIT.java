@@ -31,7 +31,7 @@ class KeysIT {
       cluster.ok("lineage", "export", "busy-0", "--out", before);
       cluster
           .run("keys", "rotate-signing", "z01", "--revoke", old.getFirst())
-          .exits(3)
+          .exits(2)
           .says("no newer key");
 
       Path zone = cluster.home().resolve("z01");

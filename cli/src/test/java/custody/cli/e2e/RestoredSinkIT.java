@@ -176,10 +176,10 @@ class RestoredSinkIT {
     return books;
   }
 
-  /** A list is whole, but exits with 3 if the halted sink would have to say what is paused. */
+  /** The list is whole, but the halted sink cannot say which of them are paused. */
   private static List<String> listLoans(Cluster cluster) {
-    return Stream.of("z01", "z02")
-        .flatMap(zone -> cluster.run("job", "list", "--zone", zone, "--json").jsonLines().stream())
+    assertThat(cluster.ok("job", "list", "--zone=z02", "--json").jsonLines()).isEmpty();
+    return cluster.run("job", "list", "--zone=z01", "--json").exits(3).jsonLines().stream()
         .map(row -> row.get("job").getAsString())
         .toList();
   }
