@@ -301,12 +301,21 @@ public final class WriteOff {
     return left(late, ShardClient::countWaitingFor).mapToLong(it -> it.jobs()).sum();
   }
 
+  private static long stampOf(SinkInfo shard) {
+    return shard.getDeclaredLost(0).getStamp();
+  }
+
   /** Each stamp is from before the count, so a shard refuses if a job has joined since. */
   private void giveUp() {
     Map<String, SinkInfo> late = notFinal();
     if (late.values().stream().anyMatch(shard -> stageIn(shard, zone) == Stage.IN_SERVICE)) {
       throw refusal(zone + " is not declared lost yet, so first run this without --give-up");
     }
+    late.forEach((shard, info) -> {
+      if (stampOf(info) == 0) {
+        throw refusal(shard + " runs an earlier release, which cannot give jobs up. Upgrade it");
+      }
+    });
     long count = countLeft(late);
     if (!late.isEmpty() && count != jobsToGiveUp) {
       throw refusal(
@@ -314,11 +323,8 @@ public final class WriteOff {
               .formatted(count, jobsToGiveUp));
     }
     late.forEach((shard, info) -> {
-      long stamp = info.getDeclaredLost(0).getStamp();
-      if (stamp != 0) {
-        var giveUp = WriteOffRequest.newBuilder().setZone(zone).setGiveUp(stamp).setNoWait(true);
-        await(client.sink().shard(shard).writeOff(giveUp.build()));
-      }
+      var giveUp = WriteOffRequest.newBuilder().setZone(zone).setNoWait(true);
+      await(client.sink().shard(shard).writeOff(giveUp.setGiveUp(stampOf(info)).build()));
     });
   }
 

@@ -101,13 +101,10 @@ class WriteOffTest {
           .addWaitingFor("z03")
           .putSaving("z03", "z03 is closed")
           .setStamp(STAMP);
+    } else if (request.getListHeads().getCountOnly()) {
+      reply.getListHeadsBuilder().setGuarded(true).setCount(1);
     } else {
-      reply
-          .getListHeadsBuilder()
-          .setGuarded(true)
-          .setCount(1)
-          .addJobsBuilder()
-          .setJob("job-at-" + shard);
+      reply.getListHeadsBuilder().setGuarded(true).addJobsBuilder().setJob("job-at-" + shard);
     }
     return reply;
   }

@@ -113,12 +113,18 @@ class RunbookIT {
     List<JsonObject> ofZ01 = writeOff("z01").exits(0).jsonLines();
     List<JsonObject> ofZ02 = writeOff("z02").exits(0).jsonLines();
     assertThat(ofZ01).map(row -> text(row, "job")).containsExactly("d");
-    assertThat(ofZ02).map(row -> text(row, "job")).containsExactly("a", "b", "c", "e");
+    assertThat(ofZ02).map(row -> text(row, "job")).containsExactly("a", "b", "e");
+    assertThat(await(client.sink().heads(List.of("c"))).getFirst().getHead().getEpoch())
+        .as("the epoch of the job that its sender took back")
+        .isGreaterThanOrEqualTo(1L << 32);
     assertThat(Instant.parse(text(ofZ01.getFirst(), "next_due")).toEpochMilli())
         .isEqualTo(client.sink().payments("d").toList().getLast().getNextDueMs());
 
     ofZ01.forEach(this::createAgain);
     ofZ02.forEach(this::createAgain);
+    // It pays on at one step a second, which would take too long.
+    cluster.ok("job", "retire", "c");
+    createAgain("c", String.valueOf(client.sink().payments("c").count()));
     assertEveryLoanPaysItsTotal();
     assertThat(writeOff("z02").exits(0).jsonLines()).isEqualTo(ofZ02);
     eventually(() -> cluster.ok("status"));
@@ -207,13 +213,13 @@ class RunbookIT {
     eventually(() -> assertThat(client.sink().payments(loan)).isNotEmpty());
   }
 
-  /** With no pause between its steps, so that it ends soon. */
   private void createAgain(JsonObject stranded) {
-    String loan = text(stranded, "job");
-    create(
-        loan + "-again",
-        "z03",
-        loan + " " + text(stranded, "last_step") + " " + totals.get(loan) + " 0");
+    createAgain(text(stranded, "job"), text(stranded, "last_step"));
+  }
+
+  /** With no pause between its steps, so that it ends soon. */
+  private void createAgain(String loan, String lastStep) {
+    create(loan + "-again", "z03", loan + " " + lastStep + " " + totals.get(loan) + " 0");
   }
 
   private void create(String job, String zone, String state) {
