@@ -95,7 +95,8 @@ class OffsiteLogIT {
 
       cluster.ok("ledger", "init-offsite", offsite);
       eventually(() -> cluster.ok("status", "sink").says("backup of"));
-      eventually(() -> cluster.ok("job", "retire", "ending").says("had already ended"));
+      cluster.ok("job", "retire", "ending").says("retired");
+      cluster.ok("job", "retire", "ending").says("had already ended");
       processes.kill(processes.leader("sink"));
       awaitPayments(client);
 

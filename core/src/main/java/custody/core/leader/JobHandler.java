@@ -317,19 +317,42 @@ final class JobHandler {
       Reply.Builder no = retired(job.id(), /* already= */ false);
       term.barriers().after(answer, () -> answer.send(no));
     } else if (lastSteps.areAtRisk(job)) {
-      // A caller that has given up may have resumed the job since.
-      Runnable again =
-          () -> {
-            if (answer.hasExpired()) {
-              answer.send(Refused.inDoubt(job.id() + " may be paused, and is not retired").reply());
-            } else {
-              retire(request, retire, answer);
-            }
-          };
-      lastSteps.secure(retire, answer, () -> retire(retire, answer), again);
+      lastSteps.secure(
+          retire,
+          answer,
+          unlessExpired(job.id(), answer, () -> retire(retire, answer)),
+          unlessExpired(job.id(), answer, () -> onChangedSincePause(request, retire, answer)));
     } else {
       retire(retire, answer);
     }
+  }
+
+  /** A caller that has given up may have looked at the job since, or resumed it. */
+  private static Runnable unlessExpired(String job, Answer answer, Runnable action) {
+    return () -> {
+      if (answer.hasExpired()) {
+        answer.send(Refused.inDoubt(job + " may be paused, and is not retired").reply());
+      } else {
+        action.run();
+      }
+    };
+  }
+
+  private void onChangedSincePause(RetireJobRequest request, RetireJob retire, Answer answer) {
+    ZoneJob job = term.state().jobs().find(request.getJob());
+    if (isForAnotherEpoch(request) || isGone(job)) {
+      Reply.Builder no = retired(job.id(), /* already= */ false);
+      no.getRetireJobBuilder().setMayBePaused(true);
+      term.barriers().after(answer, () -> answer.send(no));
+    } else {
+      retire(request, retire, answer);
+    }
+  }
+
+  private static boolean isGone(ZoneJob job) {
+    return !job.canBeRetired()
+        && job.standing() != JobRow.Standing.RETIRED
+        && job.standing() != JobRow.Standing.STRANDED;
   }
 
   /** A job that has ended has no later epoch to spare. */

@@ -74,6 +74,7 @@ final class Checkpoints {
   private boolean isReady(Offer offer) {
     return proposedBytes <= MOST_PROPOSED_BYTES
         && !pool.proposals.isBulkBacklogged()
+        && pool.state.room().mayReplace(offer.report().getSerializedSize())
         && sink.hasShipped(offer.report().getJob(), offer.report().getPosition());
   }
 

@@ -48,6 +48,20 @@ final class SmallDisksTest extends Script {
     super.settle();
   }
 
+  @Test
+  void aZoneThatIsShortOfDiskStoresNoCheckpoint() {
+    z1.operator.create("fast", "eu", 50, PayingJob.FOR_EVER, STATE_BYTES).await();
+    z1.disk.limit(MARGIN_BYTES, -MARGIN_BYTES / 2);
+    seconds(1);
+
+    seconds(10);
+    assertThat(z1.view().storedStep("fast")).isZero();
+
+    z1.disk.limit(MARGIN_BYTES, AMPLE);
+    until(() -> z1.view().storedStep("fast") > 0);
+    z1.operator.retire("fast").await();
+  }
+
   @ParameterizedTest
   @ValueSource(longs = {1, 2, 3, 4, 5, 6})
   void noMixOfWorkFillsADisk(long seed) {

@@ -111,6 +111,31 @@ final class UnshippedStepsTest extends Script {
   }
 
   @Test
+  void aRetireWhoseCallerHasGivenUpDoesNotBeginLater() {
+    loseTheStorageFor(1);
+    Call retire = z1.operator.retire(JOB);
+    seconds(3);
+    retire.giveUp();
+
+    offsite.heal();
+    seconds(5);
+
+    assertThat(z1.view().holds(JOB)).isTrue();
+  }
+
+  @Test
+  void aRetireThatAMoveOvertakesSaysThatTheJobMayBePaused() {
+    loseTheStorageFor(1);
+    Call retire = z1.operator.retire(JOB);
+    world.time.runFor(200);
+    z1.operator.move(JOB, "z2").await();
+
+    offsite.heal();
+
+    assertThat(retire.await().getRetireJob().getMayBePaused()).isTrue();
+  }
+
+  @Test
   void itAlsoWaitsUntilStepsInDoubtAreReplayed() {
     loseTheStorageFor(5);
     moveAndWait(z1, z2);
