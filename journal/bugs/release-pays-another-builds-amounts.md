@@ -16,6 +16,6 @@
 
 **Tests.** `DeliveryTest.aReplayWithOtherAmountsThanItsWorkerHeardConfirmedStaysUnknown` and `aStepThatNoWorkerReportedIsReleasedOnlyIfItsKindHasOneBuild`, and `SoleBuildsTest`.
 
-**Cost.** A worker holds up to 64 MiB of steps for each shard while the log is away. A kind whose build was ever replaced needs its steps settled by hand if their worker is gone, or reports no hashes, as the Node example does not. It needs format 8 at the sink.
+**Cost.** A worker holds up to 64 MiB of steps for each shard while the log is away. A kind that has no fingerprint, or whose build was ever replaced, needs its steps settled by hand if their worker is gone, or reports no hashes, as the Node example does not. It needs format 8 at the sink.
 
 **What is left.** A zone that is written off cannot say which builds it had. A replay that pays nothing still closes a step that has no hash.

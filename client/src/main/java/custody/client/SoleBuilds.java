@@ -5,54 +5,70 @@ import static java.util.stream.Collectors.toSet;
 
 import custody.api.Code;
 import custody.api.GetZoneRequest;
+import custody.api.Reply;
 import custody.api.Request;
-import custody.api.ResolveInDoubtRequest;
 import custody.api.Site;
 import custody.api.Versions;
+import custody.api.WorkerInfo;
+import custody.api.ZoneInfo;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 
 /**
  * Finds the kinds whose steps only one build can have computed. A zone keeps its earlier builds, so
- * a kind that ever had two is not among them.
+ * a kind that ever had two is not among them. Nor is code with no fingerprint, which may be any.
  */
 final class SoleBuilds {
   private static final Duration PATIENCE = Duration.ofSeconds(5);
 
   private SoleBuilds() {}
 
-  /** Fills in the request's part on builds, unless some zone does not answer. It blocks. */
-  static void tell(CustodyClient client, ResolveInDoubtRequest.Builder request) {
+  /** Asks every zone, and blocks. There are none if some zone does not answer. */
+  static List<String> find(CustodyClient client) {
     var get = Request.newBuilder().setGetZone(GetZoneRequest.getDefaultInstance()).build();
-    List<CompletableFuture<List<Code>>> answers =
+    List<CompletableFuture<ZoneInfo>> answers =
         client.directory().zones().stream()
             .map(Site::getName)
             .filter(zone -> !client.isWrittenOff(zone))
-            .map(zone ->
-                client.call(zone, get, PATIENCE).thenApply(it -> it.getGetZone().getCodeList()))
+            .map(zone -> client.call(zone, get, PATIENCE).thenApply(Reply::getGetZone))
             .toList();
     try {
-      List<Code> builds = answers.stream().flatMap(it -> CustodyClient.await(it).stream()).toList();
-      request.setBuildsChecked(true).addAllKindsWithSeveralBuilds(withSeveral(builds));
+      return among(answers.stream().map(CustodyClient::await).toList());
     } catch (CustodyException _) {
       // The sink then releases only the steps that their workers have proved, and says why.
-      request.setBuildsChecked(false);
+      return List.of();
     }
   }
 
-  static List<String> withSeveral(List<Code> builds) {
-    return builds.stream()
-        .map(Versions::asOffered)
-        .collect(groupingBy(code -> List.of(code.getKind(), code.getVersion()), toSet()))
-        .values()
-        .stream()
-        .filter(ofVersion -> ofVersion.size() > 1)
-        .flatMap(Set::stream)
-        .map(Code::getKind)
-        .distinct()
+  static List<String> among(List<ZoneInfo> zones) {
+    Map<String, Set<Code>> byKind =
+        zones.stream()
+            .flatMap(zone -> zone.getCodeList().stream())
+            .map(Versions::asOffered)
+            .collect(groupingBy(Code::getKind, toSet()));
+    List<WorkerInfo> workers = zones.stream().flatMap(it -> it.getWorkersList().stream()).toList();
+    return byKind.entrySet().stream()
+        .filter(kind -> isOneOfEachVersion(kind.getValue()))
+        .map(Map.Entry::getKey)
+        .filter(kind -> workers.stream().noneMatch(it -> runsWithoutFingerprint(it, kind)))
         .sorted()
         .toList();
+  }
+
+  private static boolean isOneOfEachVersion(Set<Code> builds) {
+    return builds.stream().noneMatch(SoleBuilds::isBlank)
+        && builds.stream().map(Code::getVersion).distinct().count() == builds.size();
+  }
+
+  private static boolean runsWithoutFingerprint(WorkerInfo worker, String kind) {
+    return worker.getKindsList().contains(kind)
+        && Versions.ofKind(kind, worker.getCodeList()).stream().anyMatch(SoleBuilds::isBlank);
+  }
+
+  private static boolean isBlank(Code build) {
+    return build.getFingerprint().isEmpty();
   }
 }

@@ -302,12 +302,9 @@ final class DeliveryTest extends Script {
     Payment step = recovery.inDoubt().getFirst();
     until(() -> recovery.inDoubt().getFirst().getEffectsCount() > 0);
 
-    var unchecked = ResolveInDoubtRequest.newBuilder().setRelease(true);
-    assertThat(refusal(resolve(step, unchecked.clone()))).contains("not every zone has said");
-    var checked = unchecked.setBuildsChecked(true);
-    assertThat(refusal(resolve(step, checked.clone().addKindsWithSeveralBuilds(PayingJob.KIND))))
-        .contains("another build");
-    assertThat(refusal(resolve(step, checked))).isEmpty();
+    var ofOtherKind = ResolveInDoubtRequest.newBuilder().setRelease(true).addKindsWithOneBuild("x");
+    assertThat(refusal(resolve(step, ofOtherKind))).contains("another build");
+    assertThat(refusal(resolve(step, true))).isEmpty();
   }
 
   private void recoverFromOldLog(Runnable putBack) {
@@ -503,7 +500,10 @@ final class DeliveryTest extends Script {
 
   private Call resolve(Payment step, boolean release) {
     return resolve(
-        step, ResolveInDoubtRequest.newBuilder().setRelease(release).setBuildsChecked(true));
+        step,
+        ResolveInDoubtRequest.newBuilder()
+            .setRelease(release)
+            .addKindsWithOneBuild(PayingJob.KIND));
   }
 
   private Call resolve(Payment step, ResolveInDoubtRequest.Builder how) {

@@ -425,13 +425,12 @@ public final class StepsInDoubt {
       return "";
     } else if (verdict == Verdict.OTHER) {
       return "its replay paid other amounts than were confirmed. Settle it";
-    } else if (!request.getBuildsChecked()) {
-      return "its worker has not reported it, and not every zone has said which builds it runs. Try again once all answer, or settle it";
     }
-    return request.getKindsWithSeveralBuildsList().contains(kind)
-        ? "its worker has not reported it, and another build of %s may have replayed it. Check its amounts, and settle it"
-            .formatted(kind)
-        : "";
+    return request.getKindsWithOneBuildList().contains(kind)
+        ? ""
+        : ("its worker has not reported it, and another build of %s may have replayed it. Try again"
+                + " if a zone was silent. Otherwise check its amounts, and settle it")
+            .formatted(kind);
   }
 
   private static boolean paysNothing(Payment step) {
