@@ -89,6 +89,8 @@ Each note records one design decision: the problem, the options with their numbe
 | [fair-sink](fair-sink.md) | Keeping one zone's burst from delaying the others |
 | [postgres-ledger](postgres-ledger.md) | Why PostgreSQL is a copy, and not the ledger |
 | [archive](archive.md) | Archiving old payments |
+| [replies-wait-for-the-log](replies-wait-for-the-log.md) | Why a reply waits for the off-site log, unless its call is on one list |
+| [old-records](old-records.md) | Fetching the records of which the sink has only hashes |
 
 ## Lost and restored sites
 
@@ -109,6 +111,9 @@ Each note records one design decision: the problem, the options with their numbe
 | [what-a-log-proves](what-a-log-proves.md) | What that log proves, and why it is the default |
 | [recovering-the-sink](recovering-the-sink.md) | Rebuilding a destroyed sink |
 | [restores-in-a-recovery](restores-in-a-recovery.md) | Zones that are restored while the sink recovers |
+| [states-wait-for-the-log](states-wait-for-the-log.md) | Why no state is stored past a step that the off-site log lacks |
+| [a-final-no](a-final-no.md) | When a job of a lost zone is given up |
+| [lent-states](lent-states.md) | Why a sender keeps a state for its receiver's standby |
 
 ## Workers
 
@@ -118,6 +123,7 @@ Each note records one design decision: the problem, the options with their numbe
 | [groups-of-jobs](groups-of-jobs.md) | Restarting a dead worker's jobs in groups |
 | [ranking-workers](ranking-workers.md) | Which worker gets a job |
 | [steps-that-hang](steps-that-hang.md) | Steps that never return. Nothing is decided |
+| [fingerprints](fingerprints.md) | How a worker runs only the bytes that were accepted |
 
 ## CPU, memory and overload
 
@@ -138,6 +144,7 @@ Each note records one design decision: the problem, the options with their numbe
 | [collectors](collectors.md) | The garbage collector and its flags |
 | [start-up](start-up.md) | Starting a process quickly |
 | [fairness](fairness.md) | Reads that do not delay moves |
+| [room](room.md) | How a site refuses work before its disks fill |
 
 ## Operators and auditors
 
@@ -154,6 +161,7 @@ Each note records one design decision: the problem, the options with their numbe
 | [an-auditors-no](an-auditors-no.md) | What it takes to answer "never" |
 | [image-and-chart](image-and-chart.md) | The container image and the Helm chart |
 | [the-manual](the-manual.md) | How the manual is written |
+| [what-a-refusal-means](what-a-refusal-means.md) | Why a refusal means that nothing changed |
 
 ## Tests
 
