@@ -18,6 +18,6 @@
 
 **Tests.** `LiveJobTest.clocksThatStayFastBringNoLaterInstantForward` and `norADelayThatBeginsMeanwhile` failed before the fix. Two more pin the first two options' faults. Every seed now checks live jobs' instants and delays against the true time.
 
-**The first fix missed a case,** which a tester of it (a model) showed: a job that was created under the fast clocks still paid nine instalments early. A named instant is raised to the time that the step saw, so all nine became the same one, and counted as "still waiting for the same instant". That rule now compares the instant that the job named. `LiveStepTest` shows it. The simulator's live job names its instants from the time that it sees, so no seed could.
+**The first fix missed** [a job that was created under the fast clocks](job-made-under-fast-clocks-pays-early.md).
 
 **A wrong guess.** Seed 471 then failed with an instruction that was not consumed. The checker took the sink's due time for the job's named instant, and the two now differ. It reads the job's own step instead.

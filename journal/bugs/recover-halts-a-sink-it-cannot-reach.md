@@ -10,7 +10,7 @@
 
 **Cost.** A shard that still runs must be stopped, or lose its storage, before it can be recovered. A claim takes up to 3 s longer for each of two questions to the zones, if one of them is down.
 
-**The first fix caused a bug,** which its tester (a model) showed. A zone of 0.5.0 sends no such figure, and that was read as silence. So in an upgrade, `status` offered the recovery where it had not before, and an idle sink was halted. Without the figure, the old flag decides.
+**The first fix caused** [a bug beside zones of 0.5.0](recover-halts-a-sink-beside-earlier-zones.md).
 
 **What cannot be told.** An idle shard adds a file only once a minute. If the operator reaches neither it nor any zone, only `--accept-risk` stands in the way.
 

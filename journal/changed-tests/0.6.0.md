@@ -1,0 +1,55 @@
+# Tests that the fixes of 0.6.0 changed
+
+Second readers (models) judged these changes. Their verdicts are in their reports on [code and answers](../testers/0.6.0-fixes-of-code-and-answers.md#the-tests-that-the-commits-changed), and on [disks and recoveries](../testers/0.6.0-fixes-of-disks-and-recoveries.md#the-second-readers-verdicts).
+They found three tests weaker: `RestoredSinkIT.listLoans`, `KeysIT` and `OutagesTest`. Each has its check back.
+
+## Tests that pinned a bug
+
+| Test | What it expects now |
+| --- | --- |
+| `LiveJobTest.whileTheStorage…` | No history is shown that the off-site log lacks |
+| `StandbyCopiesTest.aHolderThatCannotCopy…` | The last copies stay. Only a copy that a rule bars goes after two minutes. `LAST_COPY_KEPT` lost its excuse too |
+| `DrainedKindsTest.liveJobsStayOnlyIfMany…` | 12 of 20 live jobs stay, where none did |
+| `NodeWorkerIT` | A drain with a failed canary exits with 1 |
+| `ShardsIT` | `job show` with a dead shard exits with 3, and says "running or paused" |
+| `ArchiveIT` | Exit code 3 when one shard archives and another refuses |
+| `RunbookIT.twoZonesAreLostForGood` | The sender takes back the job that was sealed to a lost zone |
+| `RowFileTest`, `MadeUpFilesTest` | Every good file passes with its count, and every file with a false row is refused. About 60 cases went with the guesses that they tested |
+
+## Set-ups that a fix made impossible
+
+These keep their assertions, unless the row says otherwise.
+
+| Test | Change | Why |
+| --- | --- | --- |
+| `RecoveredSinkTest.aJobThatToured…` | It checks that two steps are in doubt, the third is paid once, and the job ends after the recovery | No job ends while the storage is away |
+| `RecoveredSinkTest`, two takeovers | The log loses its end | Standbys never hear of an absence that is not shipped |
+| `RecoveredSinkTest`, two gaps before a Seal | They set `sealsTravelAlone` | Records travel with a Seal until they are shipped |
+| `RecoveredSinkTest`, four stored states | The worker claims that its step is shipped, in place of a zone of 0.5.0 | A zone stores no state past the log |
+| `WriteOffStagesTest` | It checks each stage in turn, and ignores the random `stamp` | The second stage waits until the first is shipped |
+| `TakeoverTest.aStandbyRunsNothingUntil…` | The storage hangs, and does not fail. A new test has it fail | No takeover begins while the log fails |
+| `ShipperTest.aListWaitsForNoFile…` | It asks for a count | A list of rows waits for the log |
+| `DeliveryTest` | It says which builds it has checked, as the client does | A release needs proof |
+| `SendAheadTest` | It waits 1 s after the first payment, and not 100 ms | The step must be shipped. `UnshippedStepsTest` has the other case |
+| `StandbyCopiesTest.aLateCopyIsSweptAway…` | The rule is lifted before the late copy comes | A standby refuses a copy that the holder's rule bars |
+| `RecoveredZoneTest` | It clears a zone's standbys earlier, and some cases stay at format 7 | No timer erases a last copy, and a sink of format 8 fetches the Create |
+| `CanariesTest.aSenderOf041…` | It waits for its own kind to leave the list | Live kinds are listed too |
+| `FullZoneTest` | It sets the heap through the host | The limit is that of a majority |
+| `FingerprintsTest` | A folder that a manifest names is part of the build. `JobLoaderTest` has the refusal | Such a folder is hashed and served |
+| `RollingUpgradeIT` | It starts from 0.5.0 | That is the last release. Older data opens by a stop, which the tests of released data cover |
+| The simulator's scripts | They create with `no_wait_for_copy`. Seeds use the default | A create waits for its copy |
+| Tests that import or send a file | They give `--count` | It is required |
+
+## The simulator's checks
+
+- `LiveBooks` lets a sleeping job's step come before its instant if 250 or more instructions wait for it. Only the test of a backlog sends them.
+- In seeds, the operator opens a closed standby that holds a write-off up, or gives up if a drain forbids that.
+
+## Two scripts of bugs
+
+| Script | Change |
+| --- | --- |
+| `check-backup-passes-a-log-that-recover-refuses` | It upgrades from 0.4.1 with a stop, since only 0.5.0 can be upgraded one process at a time |
+| `optools.py` | Its set-up waits for the `status` of the release that it started |
+
+The second reader found both as strict as before.
