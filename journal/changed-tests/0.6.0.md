@@ -12,6 +12,7 @@ They found three tests weaker: `RestoredSinkIT.listLoans`, `KeysIT` and `Outages
 | `DrainedKindsTest.liveJobsStayOnlyIfMany…` | 12 of 20 live jobs stay, where none did |
 | `NodeWorkerIT` | A drain with a failed canary exits with 1 |
 | `ShardsIT` | `job show` with a dead shard exits with 3, and says "running or paused" |
+| `OldFilesTest` | The only replica of a shard may not stop |
 | `ArchiveIT` | Exit code 3 when one shard archives and another refuses |
 | `RunbookIT.twoZonesAreLostForGood` | The sender takes back the job that was sealed to a lost zone |
 | `RowFileTest`, `MadeUpFilesTest` | Every good file passes with its count, and every file with a false row is refused. About 60 cases went with the guesses that they tested |

@@ -27,7 +27,7 @@ class OldFilesTest {
   @Test
   void mayStopCountsTheReplicasThatTheFileLacks() throws IOException {
     String shard = "sink-1-of-2";
-    sites.run("replica may-stop " + shard + " 1").exits(0);
+    sites.run("replica may-stop " + shard + " 1").exits(1).says("needs them all");
     Site.Builder grown = Sites.site(sites.directory, shard).toBuilder().setVersion(2);
     grown.addReplicasBuilder().setNumber(2).setAddress(Loopback.freeAddress());
     sites.directory.learn(grown.build());

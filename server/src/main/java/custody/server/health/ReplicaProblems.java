@@ -60,7 +60,9 @@ public final class ReplicaProblems {
     List<ReplicaInfo> rest =
         site.answers().stream().filter(it -> it.getNumber() != number).toList();
     int all = site.replicas().size();
-    if (rest.stream()
+    if (all - 1 <= all / 2) {
+      problems.add(NO_SPARE.saying("a site of fewer than three replicas needs them all"));
+    } else if (rest.stream()
         .noneMatch(one -> rest.stream().filter(it -> areInTouch(one, it)).count() > all / 2)) {
       problems.add(
           NO_SPARE.saying(
