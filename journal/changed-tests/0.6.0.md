@@ -14,7 +14,7 @@ They found three tests weaker: `RestoredSinkIT.listLoans`, `KeysIT` and `Outages
 | `ShardsIT` | `job show` with a dead shard exits with 3, and says "running or paused" |
 | `OldFilesTest` | The only replica of a shard may not stop |
 | `ArchiveIT` | Exit code 3 when one shard archives and another refuses |
-| `RunbookIT.twoZonesAreLostForGood` | The sender takes back the job that was sealed to a lost zone |
+| `RunbookIT.twoZonesAreLostForGood`, `SilentZoneTest.orItIsWrittenOff` | The sender takes back the job that was sealed to a lost zone |
 | `RowFileTest`, `MadeUpFilesTest` | Every good file passes with its count, and every file with a false row is refused. About 60 cases went with the guesses that they tested |
 
 ## Set-ups that a fix made impossible
@@ -31,7 +31,7 @@ These keep their assertions, unless the row says otherwise.
 | `TakeoverTest.aStandbyRunsNothingUntil…` | The storage hangs, and does not fail. A new test has it fail | No takeover begins while the log fails |
 | `ShipperTest.aListWaitsForNoFile…` | It asks for a count | A list of rows waits for the log |
 | `DeliveryTest` | It says which builds it has checked, as the client does | A release needs proof |
-| `SendAheadTest` | It waits 1 s after the first payment, and not 100 ms | The step must be shipped. `UnshippedStepsTest` has the other case |
+| `SendAheadTest` | It waits 1 s after a payment. Without that, a planted bug was missed | The step must be shipped. `UnshippedStepsTest` has the other case |
 | `StandbyCopiesTest.aLateCopyIsSweptAway…` | The rule is lifted before the late copy comes | A standby refuses a copy that the holder's rule bars |
 | `RecoveredZoneTest` | It clears a zone's standbys earlier, and some cases stay at format 7 | No timer erases a last copy, and a sink of format 8 fetches the Create |
 | `CanariesTest.aSenderOf041…` | It waits for its own kind to leave the list | Live kinds are listed too |

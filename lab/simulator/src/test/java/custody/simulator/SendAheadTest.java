@@ -267,6 +267,8 @@ final class SendAheadTest extends Script {
     seals.remove();
     until(() -> count(RecordType.RETURN) == 1);
     assertPaysIn(z2, BIG);
+    // Until that step is shipped, the same state would go again.
+    seconds(1);
     Network.Tap ahead = network.record(Packet::isAhead);
 
     z2.operator.updateDrain("night", DrainInfo.State.RUNNING).await();

@@ -61,16 +61,17 @@ final class SilentZoneTest extends Script {
     assertPaysIn(z1);
   }
 
-  /** It names no standby, so the write-off permits no Takeover. */
+  /** It names no standby, so only the sender can take the job back. */
   @Test
-  void orItIsWrittenOffWhichStrandsTheJobAsForAnyLostZone() {
+  void orItIsWrittenOff() {
     Call move = sealToARestoredZone().move();
     assertWaits(move);
 
     isolate(z2);
     var _ = writeOff("z2");
 
-    assertThat(move.outcome()).isEqualTo(Outcome.STRANDED);
+    assertThat(move.outcome()).isEqualTo(Outcome.TAKEN_OVER);
+    assertPaysIn(z1);
   }
 
   /** The zone would judge it by the builds and the workers of its backup. */
