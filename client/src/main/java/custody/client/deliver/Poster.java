@@ -1,6 +1,7 @@
 package custody.client.deliver;
 
-import com.google.common.base.Ascii;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import custody.api.AnswerForJob;
 import custody.api.BankAnswer;
 import custody.api.Effect;
@@ -34,6 +35,7 @@ final class Poster {
   private static final List<Integer> BATCH_STEPS = List.of(500, 64, 8, 1);
 
   private static final int LOOK_FOR_LONGEST_MS = 100;
+  private static final String CUT = "...";
 
   /** Steps that may share a request. */
   private record Lane(int batchSteps, Backoff backoff, Queue<JobQueue> waiting) {
@@ -239,7 +241,16 @@ final class Poster {
     problem = shortened(why);
   }
 
+  /**
+   * Text from the bank, as a note may hold it. One with half of a character would be refused, so
+   * this cuts between characters, and writes "?" for a half that the bank sent.
+   */
   private static String shortened(String text) {
-    return Ascii.truncate(text, Limits.REASON_CHARS, "...");
+    String whole = new String(text.getBytes(UTF_8), UTF_8);
+    if (whole.length() <= Limits.REASON_CHARS) {
+      return whole;
+    }
+    int end = Limits.REASON_CHARS - CUT.length();
+    return whole.substring(0, Character.isLowSurrogate(whole.charAt(end)) ? end - 1 : end) + CUT;
   }
 }

@@ -19,6 +19,9 @@ final class Turn {
   /** A copy that cannot connect for so long lets another try. */
   private static final int UNREACHABLE_MS = 30_000;
 
+  /** Only a note's reply says that a turn is lost, so one whose notes fail for so long ends. */
+  private static final int UNNOTED_MS = 30_000;
+
   /** While it has no connection to the bank, more payments would only fill the memory. */
   private static final int UNCONNECTED_BYTES = 2 << 20;
 
@@ -33,6 +36,7 @@ final class Turn {
   private long serial = 1;
   private boolean isNoting;
   private long notedMs;
+  private long refusedSinceMs = Long.MAX_VALUE;
   private String noteProblem = "";
   private boolean isLeaving;
   private boolean isOver;
@@ -94,11 +98,15 @@ final class Turn {
       if (!problem.equals(noteProblem)) {
         LOG.warn("{} has not logged how far delivery has got: {}", shard.name(), problem);
       }
-      notedMs = clockMs.getAsLong() + HEARTBEAT_MS;
+      long nowMs = clockMs.getAsLong();
+      notedMs = nowMs + HEARTBEAT_MS;
+      refusedSinceMs = Math.min(refusedSinceMs, nowMs);
+      isOver = nowMs - refusedSinceMs >= UNNOTED_MS;
     } else if (left || reply.getDeliver().getTurn() != id) {
       isOver = true;
     } else {
       serial++;
+      refusedSinceMs = Long.MAX_VALUE;
       notes.onLogged();
       reader.onReleasedSteps(reply.getDeliver().getReleasedSteps());
     }

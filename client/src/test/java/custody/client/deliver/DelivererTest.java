@@ -8,8 +8,11 @@ import custody.api.Effect;
 import custody.api.ListPaymentsRequest;
 import custody.api.Payment;
 import custody.api.PaymentIds;
+import custody.api.Refusal;
 import custody.api.Reply;
 import custody.api.Request;
+import custody.api.Texts;
+import custody.knownbug.KnownBug;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -19,6 +22,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** Volumes that the simulator would take too long over. Its {@code DeliveryTest} has the faults. */
@@ -32,6 +36,8 @@ class DelivererTest implements Shard, Bank {
   private final Map<String, List<Payment>> byJob = new HashMap<>();
   private final Set<String> delayed = new HashSet<>();
   private final Map<String, Long> paidSteps = new HashMap<>();
+  private final List<String> details = new ArrayList<>();
+  private final Set<String> hanging = new HashSet<>();
   private final TreeMap<Long, List<Runnable>> events = new TreeMap<>();
   private long nowMs;
   private final Deliverer deliverer = new Deliverer(this, this, () -> nowMs, 1);
@@ -39,6 +45,10 @@ class DelivererTest implements Shard, Bank {
   private boolean answersWith500;
   private boolean isDown;
   private int bankMs = 10;
+  private int bankMsPerPayment;
+  private int pageSteps = 1000;
+  private boolean refusesNotes;
+  private int claims;
   private int turnsLeft;
   private long through;
   private long paid;
@@ -135,6 +145,77 @@ class DelivererTest implements Shard, Bank {
     assertAllIsPaid();
   }
 
+  @Test
+  void aLongDetailIsCutBetweenCharacters() {
+    String start = "x".repeat(1020);
+
+    assertThat(loggedAs(start + "😀" + start)).isEqualTo(start + "...");
+  }
+
+  /** JSON can hold one, and a bank that cuts its own text may send it. */
+  @Test
+  void halfACharacterFromTheBankStopsNothing() {
+    assertThat(loggedAs("closed " + "😀".charAt(0))).isEqualTo("closed ?");
+  }
+
+  private String loggedAs(String detail) {
+    bank = _ -> new Answer(Outcome.REJECTED, detail, /* tellsJob= */ false);
+    pay("rent", 1);
+    run(1000);
+    assertThat(through).as("the place").isOne();
+    return details.getFirst();
+  }
+
+  @Test
+  void aTurnWhoseNotesKeepFailingEnds() {
+    for (int outage = 0; outage < 3; outage++) {
+      refusesNotes = true;
+      run(20_000);
+      refusesNotes = false;
+      run(2000);
+    }
+    assertThat(claims).as("claims after short outages").isOne();
+
+    refusesNotes = true;
+    run(40_000);
+    assertThat(claims).isEqualTo(2);
+  }
+
+  @Test
+  @KnownBug(value = "hanging-payees-hold-up-other-jobs", failsWith = "sound jobs a minute behind")
+  void paymentsThatHangDelayNoOtherJob() {
+    IntStream.range(0, 200).forEach(i -> hanging.add("job-" + 10 * i));
+
+    // Each job pays every 10 s, so its first six steps are over a minute old.
+    play(120, 200, 2000);
+
+    assertThat(
+            byJob.keySet().stream()
+                .filter(job -> !hanging.contains(job) && paidSteps.getOrDefault(job, 0L) < 6)
+                .count())
+        .as("sound jobs a minute behind")
+        .isZero();
+  }
+
+  @Test
+  @KnownBug(value = "payrolls-hold-up-delivery-of-other-jobs", failsWith = "the other job's steps")
+  void norDoAFewJobsWithBigSteps() {
+    bankMsPerPayment = 1;
+    // The sink limits a page's bytes too.
+    pageSteps = 10;
+    for (int step = 0; step < 150; step++) {
+      for (int job = 0; job < 4; job++) {
+        pay("payroll-" + job, 1000);
+      }
+      run(50);
+    }
+
+    pay("other", 1);
+    run(60_000);
+
+    assertThat(paidSteps.getOrDefault("other", 0L)).as("the other job's steps").isOne();
+  }
+
   private void assertAllIsPaid() {
     assertThat(paid).isEqualTo(ledger.stream().mapToLong(Payment::getEffectsCount).sum());
     assertThat(through).isEqualTo(ledger.size());
@@ -186,17 +267,22 @@ class DelivererTest implements Shard, Bank {
   @Override
   public void call(Request.Builder request, Consumer<Reply> done) {
     var reply = Reply.newBuilder();
-    if (request.hasListPayments()) {
+    if (Texts.hasHalfCharacter(request.getDeliver())
+        || (refusesNotes && request.getDeliver().hasNote())) {
+      reply.getRefusalBuilder().setCode(Refusal.Code.INVALID_ARGUMENT).setMessage("a bad note");
+    } else if (request.hasListPayments()) {
       ListPaymentsRequest list = request.getListPayments();
       List<Payment> all = byJob.getOrDefault(list.getJob(), ledger);
       int from = Math.min((int) list.getAfter(), all.size());
-      int to = Math.min(all.size(), from + (list.getLimit() == 0 ? 1000 : list.getLimit()));
+      int to = Math.min(all.size(), from + (list.getLimit() == 0 ? pageSteps : list.getLimit()));
       reply
           .getListPaymentsBuilder()
           .addAllPayments(all.subList(from, to))
           .setLastSequence(ledger.size());
     } else if (request.hasDeliver()) {
       Note note = request.getDeliver().getNote();
+      claims += request.getDeliver().hasClaim() ? 1 : 0;
+      note.getAnswersList().forEach(it -> details.add(it.getAnswer().getDetail()));
       turnsLeft += note.getLeaves() ? 1 : 0;
       through = Math.max(through, note.getThrough());
       for (DelayedJob job : note.getDelayedList()) {
@@ -219,6 +305,10 @@ class DelivererTest implements Shard, Bank {
       after(bankMs, () -> done.accept(isDown ? new Unreachable("down") : new Failed("500")));
       return;
     }
+    if (payments.stream().anyMatch(line -> hanging.contains(line.step().getJob()))) {
+      after(10_000, () -> done.accept(new Failed("no answer")));
+      return;
+    }
     var answers = new HashMap<String, Answer>();
     for (Line line : payments) {
       Answer answer = bank.apply(line);
@@ -229,6 +319,6 @@ class DelivererTest implements Shard, Bank {
             .isEqualTo(line.step().getStep());
       }
     }
-    after(bankMs, () -> done.accept(new Answered(answers)));
+    after(bankMs + bankMsPerPayment * payments.size(), () -> done.accept(new Answered(answers)));
   }
 }
