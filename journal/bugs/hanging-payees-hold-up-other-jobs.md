@@ -8,4 +8,4 @@
 
 **Left to try.** No fix has been tried. While the bank answers other requests quickly, split a batch that takes many times as long. That is safe, since the bank pays each id once. Give the whole timeout only to single steps, in places of their own. This belongs with the fix for [rate limits](rate-limit-starves-delivery.md).
 
-**Test.** None.
+**Test.** `DelivererTest.paymentsThatHangDelayNoOtherJob` is marked as a known bug. It has those figures, in simulated time.

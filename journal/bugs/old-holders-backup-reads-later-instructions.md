@@ -8,4 +8,4 @@
 
 **Left to try.** No fix has been tried. Have each new holder draw a new key, and carry the old ones with the state only while instructions under them are unconsumed. The key must come from the receiver's own randomness, since the sender knows all that it sends. Standbys need it before its first use, and the hashes that detect a repeated instruction must stay the same.
 
-**Test.** None.
+**Test.** `LiveJobTest.anOldHoldersKeyOpensNoLaterInstruction` is marked as a known bug.

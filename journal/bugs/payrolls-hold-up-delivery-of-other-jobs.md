@@ -8,4 +8,4 @@
 
 **Left to try.** No fix has been tried. When the queues are full and nothing can be posted, delay the job with the most bytes behind its first step. Set the least size for that in bytes, and not in steps.
 
-**Test.** None.
+**Test.** `DelivererTest.norDoAFewJobsWithBigSteps` is marked as a known bug. It has those figures, in simulated time.

@@ -8,4 +8,4 @@
 
 **Left to try.** No fix has been tried. Blame no payment for 429 or 503, and put the batch back whole. Hold every lane until `Retry-After`, with a cap. Halve the open requests at each such answer, and raise them slowly. During a backlog, gather for a few milliseconds before posting a small batch. Count the oldest delayed step in the lag.
 
-**Test.** None.
+**Test.** `HttpBankTest.aRateLimitIsBlamedOnNoPayment` is marked as a known bug. It shows the first cause only, and not the starving.

@@ -8,4 +8,4 @@
 
 **Left to try.** No fix has been tried. Treat 401 and 403 as a failure to connect, since they are about the caller. Giving way after every kind of error was [turned down](refused-copy-keeps-its-turn.md): each new turn begins the search for a payment that is to blame again.
 
-**Test.** None.
+**Test.** `HttpBankTest.aBankThatRefusesTheCallerIsUnreachable` is marked as a known bug. It shows how a 403 is taken, and runs no second copy.

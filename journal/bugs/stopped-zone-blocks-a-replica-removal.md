@@ -8,4 +8,4 @@
 
 **Left to try.** No fix has been tried. Go on past zones that are down, and fail at the end. Or say which replicas still count, and must not be stopped.
 
-**Test.** None.
+**Test.** `KilledChangesTest.aStoppedZoneHoldsUpNoRemoval` is marked as a known bug. It replaces a zone's replicas, which fails in the same way.

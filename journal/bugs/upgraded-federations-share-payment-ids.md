@@ -9,4 +9,4 @@
 **Left to try.** No fix has been tried. Each payment stores its own tag. So an untagged job could get a tag from its Create's hash for its *later* payments only, and no id that a bank has seen would change.
 The risk is a sink that is restored from before that switch. It would pay the same steps again under the old ids, which the bank would not recognize. So the switch point must be something that a restore cannot move.
 
-**Test.** None.
+**Test.** `OldRecordsTest.anOldJobsLaterPayments…` is marked as a known bug. It has one federation, and shows that an id comes from the name alone.

@@ -8,4 +8,4 @@
 
 **Left to try.** No fix has been tried. For `where`, treat a difference either way as a conflict, for the time between the two dates.
 
-**Test.** None.
+**Test.** `NoWithoutProofTest.aCreateThatIsDatedTooEarly…` is marked as a known bug.

@@ -9,6 +9,7 @@ import custody.api.Member;
 import custody.api.ReplicaInfo;
 import custody.api.Site;
 import custody.api.WorkerInfo;
+import custody.knownbug.KnownBug;
 import custody.lineage.Authorities;
 import custody.lineage.Descriptions;
 import custody.lineage.Roster;
@@ -183,6 +184,23 @@ class KilledChangesTest {
     assertThat(sites.description("z02").getReplicasList())
         .map(Member::getNumber)
         .containsExactly(1, 2, 3);
+  }
+
+  @Test
+  @KnownBug(value = "stopped-zone-blocks-a-replica-removal", failsWith = "the replicas in force")
+  void aStoppedZoneHoldsUpNoRemoval() {
+    var sites = new FakeSites(home.resolve("z01"), 0);
+    SiteKeys.addReplicas(sites.zone, List.of("d:1", "e:1", "f:1"));
+    sites.run(SiteChange::apply);
+    sites.stopped = Set.of("z02");
+
+    assertThatThrownBy(() -> sites.run(change -> change.remove(Set.of(1, 2, 3))))
+        .hasMessageContaining("z02 is left out");
+
+    assertThat(sites.description("z01").getReplicasList())
+        .map(Member::getNumber)
+        .as("the replicas in force")
+        .containsExactly(4, 5, 6);
   }
 
   @Test
@@ -513,6 +531,7 @@ class KilledChangesTest {
     ReplicaInfo said = ReplicaInfo.newBuilder().setRole(ReplicaInfo.Role.LEADER).build();
     Runnable afterWrite = () -> {};
     Set<Integer> dead = Set.of();
+    Set<String> stopped = Set.of();
     List<WorkerInfo> workers = List.of();
 
     /** For how many more answers the token of replica 1 is silent. */
@@ -596,7 +615,14 @@ class KilledChangesTest {
         Site old = description(listener);
         assertThat(Trust.of(old).accepts(credentials().getFirst())).isTrue();
         assertThat(site.equals(old) || site.getVersion() > old.getVersion()).isTrue();
-        write(() -> known.put(listener, site));
+        if (!stopped.contains(listener)) {
+          write(() -> known.put(listener, site));
+        }
+      }
+      for (String listener : listeners) {
+        if (stopped.contains(listener)) {
+          throw new ChangeException("%s is left out", listener);
+        }
       }
     }
 

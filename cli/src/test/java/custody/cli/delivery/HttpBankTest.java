@@ -13,6 +13,7 @@ import custody.cli.Failure;
 import custody.client.deliver.Bank;
 import custody.client.deliver.Bank.Answer;
 import custody.client.deliver.Bank.Outcome;
+import custody.knownbug.KnownBug;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -86,6 +87,24 @@ class HttpBankTest {
   void noOtherStatusIsFinal(int status) {
     assertThat(post(replying(status, PAID), 60))
         .isEqualTo(new Bank.Failed("the bank answered with HTTP status " + status));
+  }
+
+  /** A failed request is split, and the smaller ones use up the bank's limit. */
+  @Test
+  @KnownBug(value = "rate-limit-starves-delivery", failsWith = "the result of status 429")
+  void aRateLimitIsBlamedOnNoPayment() {
+    assertThat(post(replying(429, PAID), 60))
+        .as("the result of status 429")
+        .isNotInstanceOfAny(Bank.Failed.class, Bank.Answered.class);
+  }
+
+  /** Only that result makes a copy give its turn to another. */
+  @Test
+  @KnownBug(value = "refused-deliverer-keeps-its-turn", failsWith = "the result of status 403")
+  void aBankThatRefusesTheCallerIsUnreachable() {
+    assertThat(post(replying(403, PAID), 60))
+        .as("the result of status 403")
+        .isInstanceOf(Bank.Unreachable.class);
   }
 
   @Test

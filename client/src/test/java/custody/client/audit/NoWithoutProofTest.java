@@ -10,6 +10,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.HashMultiset;
@@ -29,6 +30,7 @@ import custody.api.Request;
 import custody.api.SinkJob;
 import custody.api.Site;
 import custody.api.ZoneInfo;
+import custody.knownbug.KnownBug;
 import custody.lineage.CertifiedRecord;
 import custody.lineage.Ed25519;
 import custody.lineage.HashedRecord;
@@ -205,6 +207,20 @@ class NoWithoutProofTest {
     assertThat(zonesAt(DAY)).isEmpty();
     assertThat(zonesAt(9 * DAY)).isEmpty();
     assertThat(auditor.lineage("a").at(time(5 * DAY)).state()).isEqualTo(Whereabouts.State.HELD);
+  }
+
+  @Test
+  @KnownBug(value = "where-misses-half-of-the-sinks-dates", failsWith = "between the two dates")
+  void aCreateThatIsDatedTooEarlyGivesNoSureAnswer() {
+    atSink.setReservedMs(4 * DAY);
+    write(2 * DAY, "z1", CREATE, "");
+    confirm();
+    Lineage lineage = auditor.lineage("a");
+    assertThat(lineage.at(time(5 * DAY)).state()).isEqualTo(Whereabouts.State.HELD);
+
+    assertThat(catchThrowable(() -> lineage.at(time(3 * DAY))))
+        .as("between the two dates")
+        .hasMessageContaining("disagree");
   }
 
   @Test

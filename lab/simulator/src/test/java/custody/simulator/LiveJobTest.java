@@ -3,10 +3,12 @@ package custody.simulator;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.assertj.core.api.Assertions.tuple;
 
 import com.google.protobuf.ByteString;
 import custody.api.AcceptedInstruction;
+import custody.api.EncryptedInstruction;
 import custody.api.JobHistoryReply;
 import custody.api.JobHistoryRequest;
 import custody.api.JobHistoryRequest.Part;
@@ -25,6 +27,9 @@ import custody.api.WorkerInfo;
 import custody.api.Write;
 import custody.client.worker.Instruction;
 import custody.client.worker.StepContext;
+import custody.knownbug.KnownBug;
+import custody.lineage.InboxKey;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -202,6 +207,30 @@ class LiveJobTest extends Script {
     Reply reply = z1.operator.call(Request.newBuilder().setSkipInstruction(skip)).await();
     assertThat(reply.getSkipInstruction().hasSkipped()).isTrue();
     return reply.toBuilder().clearId().build();
+  }
+
+  @Test
+  @KnownBug(value = "old-holders-backup-reads-later-instructions", failsWith = "with the old key")
+  void anOldHoldersKeyOpensNoLaterInstruction() {
+    createLive(HOUR_MS);
+    var old = new InboxKey(z1.view().salt(LIVE));
+    assertThat(z1.operator.move(LIVE, "z2").outcome()).isEqualTo(Outcome.DONE);
+    sendAndCheck(z2, "later");
+    until(() -> consumed() == 1);
+
+    var stored = new ArrayList<EncryptedInstruction>();
+    sink.ledger()
+        .payments()
+        .visit(
+            0,
+            step -> {
+              stored.addAll(step.getInput().getInstructionsList());
+              return true;
+            });
+    assertThat(stored).hasSize(1);
+    assertThat(catchThrowable(() -> old.decrypt(stored.getFirst())))
+        .as("decrypting with the old key")
+        .isInstanceOf(IllegalArgumentException.class);
   }
 
   @Test

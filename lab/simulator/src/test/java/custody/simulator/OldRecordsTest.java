@@ -11,10 +11,14 @@ import custody.api.GetTakenRecordsRequest;
 import custody.api.HistoryPlace;
 import custody.api.OldRecords;
 import custody.api.OrderTakeoverRequest;
+import custody.api.Payment;
+import custody.api.PaymentIds;
 import custody.api.Reply;
 import custody.api.Request;
 import custody.core.Format;
+import custody.knownbug.KnownBug;
 import custody.lineage.HashedRecord;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -43,6 +47,21 @@ final class OldRecordsTest extends Script {
     assertThat(debtors()).containsExactly("z1", "z2", "z3");
     awaitOffers();
     assertKeepsWholeChainOf(JOB);
+  }
+
+  /** A job of that name in any other federation could have such ids too. */
+  @Test
+  @KnownBug(value = "upgraded-federations-share-payment-ids", failsWith = "a later payment's id")
+  void anOldJobsLaterPaymentsHaveIdsThatDependOnMoreThanItsName() {
+    sink.finalizeFormat();
+    awaitOffers();
+    awaitPayment(JOB);
+
+    var steps = new ArrayList<Payment>();
+    sink.ledger().payments().visit(0, step -> steps.add(PaymentIds.addedTo(step)));
+    String fromName = PaymentIds.tag(JOB, ByteString.EMPTY);
+    assertThat(steps.getFirst().getIds(0)).startsWith(fromName);
+    assertThat(steps.getLast().getIds(0)).as("a later payment's id").doesNotStartWith(fromName);
   }
 
   @Test
