@@ -16,7 +16,7 @@ A step that the sink confirmed and then lost has its amounts only if some worker
 ## An operator's Retire
 
 A Retire erases the state as it is logged, and the job may pay until the sink has it. Stopping the worker first is not enough, since a write may be in flight. Only a record fences the epoch.
-So the zone first writes a pause, which also holds through an election. The client could have done that, but then any other caller of `RetireJob` could lose amounts.
+A pause before the Retire was tried, and taken out again. [That bug is open](bugs/retired-jobs-steps-in-doubt-stay-unknown.md).
 
 ## Wrong guesses
 
@@ -28,5 +28,4 @@ So the zone first writes a pause, which also holds through an election. The clie
 - A job that has paid in about the last second leaves with its stored state. The receiver replays up to 100 steps or so, and needs one more round trip to the sink before it pays. That second is the log's 200 ms, one write, and the 500 ms between a zone's probes.
 - While the storage is away no state is stored, so replays grow with the outage, and `code drop` waits.
 - A zone's leader holds up to 16 MiB of checkpoints, each for at most 10 s.
-- An operator's retirement has one more record, and waits for the log twice.
 - A zone of 0.5.0 does not keep the rule.

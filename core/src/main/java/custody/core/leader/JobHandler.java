@@ -47,7 +47,6 @@ final class JobHandler {
   private final List<ReservationRequests> reservations;
   private final LeaderView leader;
   private final Arrivals arrivals;
-  private final LastSteps lastSteps;
 
   /** By shard, so that a dead one holds up only its own jobs. */
   private final Allowance<Integer> creating =
@@ -60,7 +59,6 @@ final class JobHandler {
     this.reservations =
         sink.all().stream().map(link -> new ReservationRequests(term, link)).toList();
     this.leader = leader;
-    this.lastSteps = new LastSteps(term, sink);
   }
 
   void create(Caller caller, CreateJobRequest request, Answer answer) {
@@ -308,51 +306,12 @@ final class JobHandler {
     if (term.proposals().isBacklogged()) {
       throw Refused.overloaded("commands are waiting");
     }
-    retire(request, retire.build(), answer);
-  }
-
-  private void retire(RetireJobRequest request, RetireJob retire, Answer answer) {
-    ZoneJob job = term.state().jobs().find(request.getJob());
     if (isForAnotherEpoch(request)) {
-      Reply.Builder no = retired(job.id(), /* already= */ false);
-      term.barriers().after(answer, () -> answer.send(no));
-    } else if (lastSteps.areAtRisk(job)) {
-      lastSteps.secure(
-          retire,
-          answer,
-          unlessExpired(job.id(), answer, () -> retire(retire, answer)),
-          unlessExpired(job.id(), answer, () -> onChangedSincePause(request, retire, answer)));
-    } else {
-      retire(retire, answer);
-    }
-  }
-
-  /** A caller that has given up may have looked at the job since, or resumed it. */
-  private static Runnable unlessExpired(String job, Answer answer, Runnable action) {
-    return () -> {
-      if (answer.hasExpired()) {
-        answer.send(Refused.inDoubt(job + " may be paused, and is not retired").reply());
-      } else {
-        action.run();
-      }
-    };
-  }
-
-  private void onChangedSincePause(RetireJobRequest request, RetireJob retire, Answer answer) {
-    ZoneJob job = term.state().jobs().find(request.getJob());
-    if (isForAnotherEpoch(request) || isGone(job)) {
-      Reply.Builder no = retired(job.id(), /* already= */ false);
-      no.getRetireJobBuilder().setMayBePaused(true);
+      Reply.Builder no = retired(job, /* already= */ false);
       term.barriers().after(answer, () -> answer.send(no));
     } else {
-      retire(request, retire, answer);
+      retire(retire.build(), answer);
     }
-  }
-
-  private static boolean isGone(ZoneJob job) {
-    return !job.canBeRetired()
-        && job.standing() != JobRow.Standing.RETIRED
-        && job.standing() != JobRow.Standing.STRANDED;
   }
 
   /** A job that has ended has no later epoch to spare. */
@@ -360,7 +319,6 @@ final class JobHandler {
     var job = term.state().jobs().find(request.getJob());
     return request.getEpoch() != 0
         && !(job.canBeRetired() && job.epoch() == request.getEpoch())
-        && !(job.epoch() == request.getEpoch() + 1 && lastSteps.isPausedToRetire(job))
         && job.standing() != JobRow.Standing.RETIRED
         && job.standing() != JobRow.Standing.STRANDED;
   }

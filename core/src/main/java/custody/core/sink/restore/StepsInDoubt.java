@@ -3,7 +3,6 @@ package custody.core.sink.restore;
 import com.google.protobuf.ByteString;
 import custody.api.ConfirmedStep;
 import custody.api.Decision;
-import custody.api.GetHeadsRequest;
 import custody.api.JobVersions;
 import custody.api.KnownStep;
 import custody.api.ListInDoubtReply;
@@ -37,8 +36,6 @@ import custody.core.sink.ledger.Tables;
 import custody.core.sink.reads.TablePage;
 import custody.core.sink.restore.ConfirmedEffects.Verdict;
 import custody.core.sink.time.Offset;
-import java.util.ArrayList;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -336,30 +333,6 @@ public final class StepsInDoubt {
   public boolean lacksEffects(String job, long step) {
     Payment doubted = find(job, step);
     return doubted != null && doubted.getStateHash().isEmpty();
-  }
-
-  /** See {@code HeadsReply.unreplayed}. No replay can help a job that may have lost an input. */
-  public List<String> unreplayed(GetHeadsRequest request) {
-    return request.getJobsList().stream()
-        .filter(request::containsUnreplayedAfter)
-        .filter(job -> hasUnreplayedAfter(job, request.getUnreplayedAfterOrThrow(job)))
-        .filter(job -> !ledger.find(job).isLive() && !mayHaveLostShippedInputs(ledger.find(job)))
-        .toList();
-  }
-
-  private boolean hasUnreplayedAfter(String job, long step) {
-    var found = new ArrayList<Payment>();
-    store.scan(
-        Key.of(TABLE, job),
-        Key.of(TABLE, job, step + 1),
-        Payment.parser(),
-        (_, doubted) -> {
-          if (doubted.getStateHash().isEmpty() && !doubted.hasResolution()) {
-            found.add(doubted);
-          }
-          return found.isEmpty();
-        });
-    return !found.isEmpty();
   }
 
   /** Takes a write that repeats a step of the ledger. */
