@@ -1,6 +1,7 @@
 package custody.server.postgres;
 
 import static custody.api.Written.Result.PAID;
+import static custody.api.Written.Result.REPEATED;
 import static custody.server.postgres.Calls.effect;
 import static custody.server.postgres.Calls.step;
 import static custody.server.postgres.ManualsReader.manualsQuery;
@@ -92,6 +93,7 @@ final class PostgresRecoveryTest {
         """);
     recoverFrom(log, /* importsDatabase= */ false);
     endTheRecoveryKnowing(3);
+    replay(3);
     pay(4);
 
     var seen = new ArrayList<Long>();
@@ -108,6 +110,7 @@ final class PostgresRecoveryTest {
     recoverFrom(log, /* importsDatabase= */ false);
     Path old = copyTheLog();
     endTheRecoveryKnowing(3);
+    replay(3);
     pay(4);
 
     recoverFrom(old, /* importsDatabase= */ true);
@@ -147,6 +150,12 @@ final class PostgresRecoveryTest {
     var write = step(job, step, effect(step)).toBuilder().addAllEffects(List.of(more));
     passUntil(_ -> calls.write(sink.z1, write.setPreviousDelayMs(0).build()).contains(PAID));
     passUntil(info -> info.getDatabase().getSequence() == step);
+  }
+
+  /** The shard turns away an epoch that goes on past a step in doubt without this. */
+  private void replay(long step) {
+    var write = step(job, step, effect(step)).toBuilder().setPreviousDelayMs(0).build();
+    passUntil(_ -> calls.write(sink.z1, write).contains(REPEATED));
   }
 
   private Path copyTheLog() throws IOException {
