@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 
 import custody.api.AcceptClocksRequest;
 import custody.api.Caller;
-import custody.api.RecordType;
 import custody.api.RecoveringZone;
 import custody.api.Request;
 import custody.api.SinkJob;
@@ -157,14 +156,7 @@ final class SinkLosses {
         world.time.runUntil(this::hasEveryRecord, POLL_MS, RECOVERED_WITHIN_MS),
         "the recovered %s lacks records that it had taken",
         sink.name);
-    recovery.checkAmountsAreKnown(job -> !wasRetiredByAnOperator(job));
-  }
-
-  /** The open bug retired-jobs-steps-in-doubt-stay-unknown, which UnshippedStepsTest shows. */
-  private boolean wasRetiredByAnOperator(String job) {
-    return world.lineages.of(job).stream()
-        .anyMatch(
-            it -> it.getType() == RecordType.RETIRE && !it.getRequestedBy().contains("/worker/"));
+    recovery.checkAmountsAreKnown();
   }
 
   private void when(BooleanSupplier condition, Runnable action) {

@@ -28,7 +28,6 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.Predicate;
 
 /**
  * Recovers one shard from its off-site log, and checks what becomes of the steps that this loses.
@@ -193,15 +192,13 @@ final class SinkRecovery {
   }
 
   /** S10. Call it once everything has settled. */
-  void checkAmountsAreKnown(Predicate<String> ofJobs) {
+  void checkAmountsAreKnown() {
     var list = ListInDoubtRequest.newBuilder();
     do {
       ListInDoubtReply page = ask(Request.newBuilder().setListInDoubt(list)).getListInDoubt();
       for (Payment step : page.getStepsList()) {
         Promise.CONFIRMED_HAS_AMOUNTS.require(
-            !step.getStateHash().isEmpty()
-                || isLostWithItsZone(step.getJob())
-                || !ofJobs.test(step.getJob()),
+            !step.getStateHash().isEmpty() || isLostWithItsZone(step.getJob()),
             "step %d of %s is in doubt, and its amounts are unknown",
             step.getStep(),
             step.getJob());

@@ -140,6 +140,6 @@ final class UnshippedStepsTest extends Script {
     until(() -> !recovery.info().getRecovery().getUnderWay());
     seconds(10);
     assertThat(recovery.inDoubt()).isNotEmpty();
-    recovery.checkAmountsAreKnown(_ -> true);
+    recovery.checkAmountsAreKnown();
   }
 }
