@@ -277,8 +277,7 @@ class LiveJobTest extends Script {
     assertThat(skip.await().getSkipInstruction().hasSkipped()).isTrue();
     until(() -> consumed() == 4);
     assertThat(requireNonNull(sink.ledger().job(LIVE)).getLive().getSkippedInInbox()).isZero();
-    seconds(3);
-    assertThat(history(z2, Part.STEPS, 1).getSteps(0).getInstructions(0).getKey()).isEqualTo("a");
+    assertThat(history(z1, Part.STEPS, 1).getSteps(0).getInstructions(0).getKey()).isEqualTo("a");
   }
 
   @Test
