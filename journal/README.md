@@ -1,7 +1,7 @@
 # The journal
 
 Each note records one design decision: the problem, the options with their numbers, the choice, and the wrong guesses. A note describes the code of its day, and [the manual](../docs/README.md) describes today's.
-[status.md](status.md) says what stands now. A **superseded** note still has its measurements, but a later one has changed some or all of its design.
+[status.md](status.md) says what stands now, and [status-of-0.5.0.md](status-of-0.5.0.md) what stood at the last release. A **superseded** note still has its measurements, but a later one has changed some or all of its design.
 
 ## The protocol
 
@@ -50,6 +50,7 @@ Each note records one design decision: the problem, the options with their numbe
 | [purge-slots](purge-slots.md) | Why each replica purges at its own time |
 | [canaries](canaries.md) | How a drain finds a broken worker. It replaced rehearsals |
 | [undoing-a-drain](undoing-a-drain.md) | Sending jobs home, and stopping an empty zone |
+| [cost-of-the-fixes](cost-of-the-fixes.md) | Drains before and after the fixes of 0.6.0 |
 | [drain](drain.md) | The cold drain of small jobs |
 | [job-table](job-table.md) | What a moved job costs the replicas |
 | [off-the-loop](off-the-loop.md) | Taking a zone's storage off its loop |

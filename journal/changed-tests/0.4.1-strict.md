@@ -34,7 +34,7 @@ Its own changes only add tests and checks, or narrow what one accepts. Nobody el
 | 20 | `StepRunnerTest.whenEveryThreadIsLost…` | **Restored** as `whenTheLastThreadIsLostTheRestWait`. It fails if the runner overlooks the loss of all threads, and passed 20 of 20 runs on busy cores |
 | 21 | The write-off's 90 s on real processes | **Left as it is.** `WriteOffTest` requires a refusal after 60 s and success after 91, with the default setting. A real wait would add 90 s to a slot |
 | 22 | Speed | **Cannot be a test** on shared cores without failing by chance. Only drills measure it |
-| 23 | The whole run | [The status](../status.md) lists each run, and each failure's cause |
+| 23 | The whole run | [The status](../status-of-0.5.0.md) lists each run, and each failure's cause |
 | 24 | The script `leader-cut-from-workers-keeps-leading` | **Replaced,** with [the fix](../bugs/leader-cut-from-workers-keeps-leading.md), by `IllLeaderTest.aStarvedLeaderThatHasLostWorkers…` |
 
 ## Rank 3

@@ -2,7 +2,7 @@
 
 Second readers (models) judged these changes. Their verdicts are in their reports on [code and answers](../testers/0.6.0-fixes-of-code-and-answers.md#the-tests-that-the-commits-changed), on [disks and recoveries](../testers/0.6.0-fixes-of-disks-and-recoveries.md#the-second-readers-verdicts), and on [lost sites](../testers/0.6.0-fixes-of-lost-sites.md#are-the-changed-tests-as-strict).
 They found five tests weaker. `RestoredSinkIT.listLoans`, `KeysIT`, `OutagesTest` and `LiveJobTest` have their checks back. `aLateCopyIsSweptAway…` no longer covers a late copy that a rule bars.
-Nobody else has read the changes to `OldFilesTest`, `SilentZoneTest`, `RunbookIT`, `PostgresRecoveryTest` and `SimulationTest`, or the last two scripts.
+A fourth found `OldFilesTest`, `SilentZoneTest`, `SendAheadTest`, `RunbookIT` and `PostgresRecoveryTest` as strict or stricter. `SimulationTest` is weaker on five seeds, which stop at an open bug and so miss their later checks.
 
 ## Tests that pinned a bug
 
@@ -58,4 +58,4 @@ These keep their assertions, unless the row says otherwise.
 | `release-pays-another-builds-amounts` | Its set-up polls `GetHeads`, since `ListHeads` waits for the log |
 | `repeated-skip-drops-another-instruction` | It skips whatever the history shows, since no history shows an unshipped instruction |
 
-The second reader found the first two as strict as before.
+Second readers found each verdict as strict as before. The last script's control could keep its check of the history, and does not.

@@ -269,7 +269,7 @@ class LiveJobTest extends Script {
     seconds(5);
 
     assertThat(skip.isAnswered()).isFalse();
-    assertThat(history(z1, Part.STEPS, 1).getStepsList()).isEmpty();
+    assertThat(history(z1, Part.STEPS, 1)).isEqualTo(JobHistoryReply.getDefaultInstance());
     assertThat(requireNonNull(sink.ledger().job(LIVE)).getLive().getSkippedInInbox()).isEqualTo(1);
     moveAndWait(z1, z2);
 
