@@ -29,7 +29,7 @@ One recovery of five [delayed 136 schedules by 1.1 s](testers/0.6.0-fixes-of-los
 
 | Check | Result |
 | --- | --- |
-| The 94 scripts of 0.5.0's bugs | SCRIPTS |
+| The 94 scripts of 0.5.0's bugs | 87 pass, a few with an [adapted set-up](changed-tests/0.6.0.md#scripts-of-bugs). Seven show open bugs. Many have not been rerun with `--control` since their fix |
 | Three testers of 0.5.0: [the core](testers/0.6.0-core.md), [clients](testers/0.6.0-clients.md) and [tools](testers/0.6.0-tools.md) | 21 new bugs |
 | Three testers of the fixes: [code and answers](testers/0.6.0-fixes-of-code-and-answers.md), [disks and recoveries](testers/0.6.0-fixes-of-disks-and-recoveries.md) and [lost sites](testers/0.6.0-fixes-of-lost-sites.md) | 17 bugs, of which the fixes had caused about ten. Their leads are not followed up |
 | A record of five lost sinks | No step was paid twice or early. 1 of 2,689 steps in doubt had no amounts |
@@ -44,6 +44,7 @@ Three tests missed a time limit once each, in two full runs that shared the mach
 ## Not checked
 
 - No tester has run the fixes to write-offs, lent states and last copies, or the second round of fixes to the loader.
+- Two testers' scripts do not confirm their fix. `restored-zone-reuses-a-standby-notes-version` now gets a refusal (1), where it accepts only 0 or 3. `status-says-a-dead-zone-holds-no-jobs` needs a rolling upgrade from 0.4.1. `new-zone-gets-jobs-before-its-policy` has only a new order in the manual.
 - 20,000 seeds, a million jobs, the cost of fetching old records, and the scripts of earlier releases' bugs.
 - Some new tests were never seen to fail without their fix, though their scripts were: those of fingerprints, `SoleBuildsTest`, part of `UnshippedFactsTest`, and several of the command's process tests.
 - Every command with an old federation file. `RefusalsTest` lists six commands whose first change it does not reach.

@@ -16,4 +16,4 @@ A job that stops with no fault is worse than the bug, so the pause was taken out
 
 **What is left to try.** Log the wish to retire with the pause. Seal no such job, and have every leader finish the retirement from the log.
 
-**Test.** `UnshippedStepsTest.anOperatorsRetireKeepsTheAmountsOfStepsThatAreNotShipped`, marked as a known bug. About one seed in a hundred shows it too. The five among the fixed seeds are a known bug in `FailingSeedsTest`. An excuse for such jobs in the checker was tried first, and removed, since it would hide the bug from every long run.
+**Test.** `UnshippedStepsTest.anOperatorsRetireKeepsTheAmountsOfStepsThatAreNotShipped`, marked as a known bug. About one seed in a hundred shows it too. The six among the fixed seeds are a known bug in `FailingSeedsTest`. An excuse for such jobs in the checker was tried first, and removed, since it would hide the bug from every long run.

@@ -46,7 +46,7 @@ These keep their assertions, unless the row says otherwise.
 ## The simulator's checks
 
 - `LiveBooks` lets a sleeping job's step come before its instant if 250 or more instructions wait for it. Only the test of a backlog sends them.
-- `SimulationTest` leaves five seeds to `FailingSeedsTest`. The new promise `CONFIRMED_HAS_AMOUNTS` shows [an open bug](../bugs/retired-jobs-steps-in-doubt-stay-unknown.md) in them.
+- `SimulationTest` leaves five seeds to `FailingSeedsTest`, and `OldFormatSimulationTest` one. The new promise `CONFIRMED_HAS_AMOUNTS` shows [an open bug](../bugs/retired-jobs-steps-in-doubt-stay-unknown.md) in them.
 - In seeds, the operator opens a closed standby that holds a write-off up, or gives up if a drain forbids that.
 
 ## Scripts of bugs
