@@ -59,3 +59,11 @@ These keep their assertions, unless the row says otherwise.
 | `repeated-skip-drops-another-instruction` | It skips whatever the history shows, since no history shows an unshipped instruction |
 
 Second readers found each verdict as strict as before. The last script's control could keep its check of the history, and does not.
+
+## Later changes
+
+Each row needs a second reader, whose verdict is in the last column.
+
+| Test or script | Change | Why | Verdict |
+| --- | --- | --- | --- |
+| The script `upgraded-federations-share-payment-ids` | It also passes if `delivery set` refuses, names `--own-endpoint`, and nothing is posted | No id can safely change | |

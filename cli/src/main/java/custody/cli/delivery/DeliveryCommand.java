@@ -46,10 +46,15 @@ public final class DeliveryCommand {
               description =
                   "To begin: the last step that you have paid by other means, or 0 to post them all.")
           @Nullable Long after,
+      @Option(
+              names = "--own-endpoint",
+              description =
+                  "No other federation posts there. Needed to begin with jobs from before 0.5.0.")
+          boolean ownEndpoint,
       @Option(names = "--shard", paramLabel = "SHARD", description = "Default: every shard.")
           @Nullable String only,
       @Mixin ConnectionOptions connection) {
-    var request = SetDeliveryRequest.newBuilder();
+    var request = SetDeliveryRequest.newBuilder().setOwnEndpoint(ownEndpoint);
     urls.forEach(url -> request.addEndpoints(Endpoints.parse(url).toString()));
     Optional.ofNullable(after).ifPresent(request::setAfter);
     try (CustodyClient client = connection.open()) {

@@ -15,6 +15,7 @@ import custody.api.Payment;
 import custody.api.PaymentIds;
 import custody.api.Reply;
 import custody.api.Request;
+import custody.api.SetDeliveryRequest;
 import custody.core.Format;
 import custody.knownbug.KnownBug;
 import custody.lineage.HashedRecord;
@@ -47,6 +48,29 @@ final class OldRecordsTest extends Script {
     assertThat(debtors()).containsExactly("z1", "z2", "z3");
     awaitOffers();
     assertKeepsWholeChainOf(JOB);
+  }
+
+  @Test
+  void deliveryBeginsOnlyOnceTheOperatorSaysThatNoOtherFederationSharesTheBank() {
+    sink.finalizeFormat();
+    awaitPayment(JOB);
+    var bank = new SimulatedBank(world.time, 0);
+    var copy = new SimulatedDeliverer(world, sink, bank, 1);
+    var set = SetDeliveryRequest.newBuilder().addEndpoints(copy.url).setAfter(0);
+
+    until(() -> copy.rules.refusal() != null);
+    assertThat(requireNonNull(copy.rules.refusal()).getMessage()).contains("--own-endpoint");
+    assertThat(ask(set).getRefusal().getMessage()).contains("--own-endpoint");
+    assertThat(bank.books).isEmpty();
+
+    assertThat(ask(set.setOwnEndpoint(true)).hasSetDelivery()).isTrue();
+    var _ = new SimulatedDeliverer(world, sink, bank, 2);
+    until(() -> !bank.books.isEmpty());
+    assertThat(ask(set.clearOwnEndpoint().clearAfter()).hasSetDelivery()).isTrue();
+  }
+
+  private Reply ask(SetDeliveryRequest.Builder set) {
+    return call(Request.newBuilder().setSetDelivery(set));
   }
 
   /** A job of that name in any other federation could have such ids too. */

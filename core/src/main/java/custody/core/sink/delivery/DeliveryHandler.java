@@ -85,6 +85,9 @@ public final class DeliveryHandler {
       var endpoints = request.getSetDelivery().getEndpointsList();
       Inputs.atMost("the request", endpoints.size(), MOST_ENDPOINTS, "endpoints");
       endpoints.forEach(DeliveryHandler::checkEndpoint);
+      if (!endpoints.isEmpty() && !request.getSetDelivery().getOwnEndpoint()) {
+        requireUniqueIdsToBegin();
+      }
       turn = 0;
     } else {
       command.getSinkCallBuilder().setDecision(decisionIn(request).setBy(caller.toString()));
@@ -121,6 +124,7 @@ public final class DeliveryHandler {
     DeliverRequest.Claim claim = request.getDeliver().getClaim();
     checkEndpoint(claim.getEndpoint());
     delivery.requireEndpoint(claim.getEndpoint());
+    requireUniqueIdsToBegin();
     if (turn != 0 && claim.getCopy() != copy && host.monotonicMs() - heardMs < SILENCE_MS) {
       answer.send(noTurn());
       return;
@@ -169,6 +173,17 @@ public final class DeliveryHandler {
     if (note.getAnswersCount() > 0 && !calendar.isAgreed()) {
       // An instruction needs the time.
       throw Refused.unavailable(Calendar.UNKNOWN);
+    }
+  }
+
+  /** Only the operator can know whether another federation posts the same ids to the bank. */
+  private void requireUniqueIdsToBegin() {
+    if (!delivery.hasBegun() && state.ledger().hashes().hasBareHashes()) {
+      throw Refused.notNow(
+          ("%s has jobs from before release 0.5.0, whose payments' ids come from their names alone."
+                  + " A bank would drop them as repeats if another federation had such names. If no"
+                  + " other posts to this endpoint, run `custody delivery set` with --own-endpoint")
+              .formatted(state.shard().site()));
     }
   }
 

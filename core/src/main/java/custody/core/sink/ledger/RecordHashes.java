@@ -91,7 +91,7 @@ public final class RecordHashes {
   }
 
   /** Whether any record was taken without its bundle. Those come before all the others. */
-  boolean hasBareHashes() {
+  public boolean hasBareHashes() {
     return (count > 0 && pages.get(0).size() == BUNDLE_AT) || Format1Ledger.hasRecords(store);
   }
 
