@@ -8,6 +8,12 @@
 
 **Fix.** `CellValue` gives each number and date one value, and new names are compared by that. A date's value is its sorted numbers, since nothing says which is the month. Two dates in one layout are compared in order, or a daily key would be refused on most days of the year.
 
-**Test.** `SavedAgainTest`.
+The first fix left two cases, and made a third:
 
-**Cost.** An import with a date or a decimal for an id lists every job whose id begins with a digit. Months' names are known only in English, by three letters. A date that became its serial number is not found.
+- A date can become its serial number. Each date now has the serials of every day that it may mean, counted from 1900 and from 1904. A date with no year may be of this year or the last.
+- Only a job's last 10,000 steps were read. The command now reads back until it has each key that the job remembers. If a million steps do not reach that far, it cannot tell, and refuses every new number or date.
+- One silent zone or shard failed the whole file. It now holds up only the rows that need it.
+
+**Test.** `SavedAgainTest`. Its cases for these three failed before the fix.
+
+**Cost.** An import lists every job whose id begins with a digit or a month, if the file has a date, a decimal or a whole number up to 73,050 for an id. A file of numbered keys takes as long as its jobs' histories. Months' names are known only in English, by three letters.

@@ -5,12 +5,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import custody.api.Calls;
 import custody.api.Reply;
 import custody.api.Request;
+import custody.api.SinkJob;
 import custody.cli.e2e.Result;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -22,10 +24,12 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** A file that a tool has saved again pays nothing twice. */
 class SavedAgainTest {
   private static final List<String> JOBS =
-      List.of("+49151", "00412877", "2027-01-10", "2027.10", "903", "till");
+      List.of("+49151", "00412877", "2027-01-10", "2027.10", "46100", "903", "Mar-27", "till");
 
   @TempDir Path home;
   @AutoClose ScriptedFederation sites;
+  private volatile long lastStep;
+  private volatile String silent = "";
   private final List<Request> changes = new CopyOnWriteArrayList<>();
 
   @BeforeEach
@@ -34,14 +38,22 @@ class SavedAgainTest {
     sites.script = this::answer;
   }
 
-  /** The job "till" has consumed the key 0417, and has the other keys in its inbox. */
-  private Reply answer(String site, Request request) {
+  /** The job "till" consumed the key 0417 in its first step, and has the others in its inbox. */
+  private @Nullable Reply answer(String site, Request request) {
+    if (site.equals(silent)) {
+      return null;
+    }
     Reply.Builder reply = sites.calmAnswer(site, request).toBuilder();
     switch (request.getCallCase()) {
-      case GET_HEADS ->
-          reply.getGetHeadsBuilder().getJobsBuilderList().stream()
-              .filter(it -> !JOBS.contains(it.getJob()))
-              .forEach(it -> it.clearHead());
+      case GET_HEADS -> {
+        for (SinkJob.Builder job : reply.getGetHeadsBuilder().getJobsBuilderList()) {
+          if (job.getJob().equals("far-till")) {
+            job.getHeadBuilder().setZone("z02");
+          } else if (!JOBS.contains(job.setLastStep(lastStep).getJob())) {
+            job.clearHead();
+          }
+        }
+      }
       case LIST_HEADS ->
           JOBS.stream()
               .filter(it -> it.compareTo(request.getListHeads().getAfter()) > 0)
@@ -51,7 +63,16 @@ class SavedAgainTest {
       case JOB_HISTORY -> {
         var history = reply.getJobHistoryBuilder().setFound(true);
         switch (request.getJobHistory().getPart()) {
-          case STEPS -> history.addStepsBuilder().addInstructionsBuilder().setKey("0417");
+          case STEPS -> {
+            if (request.getJobHistory().getAfter() == 0) {
+              history
+                  .addStepsBuilder()
+                  .setStep(1)
+                  .addInstructionsBuilder()
+                  .setNumber(1)
+                  .setKey("0417");
+            }
+          }
           case INBOX ->
               List.of("418", "+49151", "2027.10", "2027-01-10", "2027-02", "Mu\u0308ller")
                   .forEach(key -> history.addInstructionsBuilder().setKey(key));
@@ -92,7 +113,12 @@ class SavedAgainTest {
     "loan,49151",
     "loan,2027.1",
     "loan,1/10/2027",
-    "loan,10.01.27"
+    "loan,10.01.27",
+    "loan,46397",
+    "loan,44935",
+    "loan,46447",
+    "loan,2026-03-19",
+    "2027-05-06 12:00,46513.5"
   })
   void anIdThatIsOnlyWrittenOtherwiseNeedsTheOperatorsWord(String first, String second)
       throws IOException {
@@ -109,6 +135,7 @@ class SavedAgainTest {
     importing("2027-01-10", "2027-10-01", "").exits(0);
     importing("+49151", "2027.10", "").exits(0);
     importing("-0", "000", "").exits(0);
+    importing("46398", "46100", "").exits(0);
     for (String key :
         List.of(
             "0417",
@@ -124,12 +151,65 @@ class SavedAgainTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"417", "00418", "49151", "2027.1", "1/10/2027", "10-Jan-27", "Feb-27"})
+  @ValueSource(
+      strings = {
+        "417",
+        "00418",
+        "49151",
+        "2027.1",
+        "1/10/2027",
+        "10-Jan-27",
+        "Feb-27",
+        "46397",
+        "46419",
+        "2/1/2027"
+      })
   void aKeyThatIsOnlyWrittenOtherwiseNeedsTheSendersWord(String key) throws IOException {
     sending(key, "").exits(2).says("line 3: " + key + " may be ");
     assertThat(changes).isEmpty();
 
     sending(key, " --new-numbers").exits(0);
+  }
+
+  @Test
+  void soDoesOneOfAStepLongAgo() throws IOException {
+    lastStep = 25_000;
+
+    sending("417", "").exits(2).says("line 3: 417 may be 0417");
+    assertThat(changes).isEmpty();
+    sending("0417", "").exits(0);
+    sending("419", "").exits(0);
+  }
+
+  @Test
+  void andAnyNewNumberIfTheHistoryIsTooLongToRead() throws IOException {
+    lastStep = 2_000_000;
+
+    sending("419", "").exits(2).says("line 3: 419 may be", "--new-numbers");
+    assertThat(changes).isEmpty();
+    sending("418", "").exits(0);
+    sending("419", " --new-numbers").exits(0);
+  }
+
+  @Test
+  void aSilentZoneHoldsUpOnlyItsOwnJobsKeys() throws IOException {
+    silent = "z02";
+    Path file =
+        Files.writeString(home.resolve("sends.csv"), "job,key,body\nfar-till,7,1\ntill,7,2\n");
+
+    String send = "job send --file=" + file + " --count=2 --timeout=3s";
+    sites.run(send + " --dry-run").exits(3);
+    sites.run(send).exits(3).says("line 2: far-till: held up", "1 sent");
+    assertThat(changes).extracting(it -> it.getSendToJob().getJob()).containsOnly("till");
+  }
+
+  @Test
+  void aSilentShardHoldsUpOnlyTheIdsThatItMayHaveOtherwiseWritten() throws IOException {
+    String shard = sites.directory.shards().siteOf("loan");
+    silent = shard.equals("sink-1-of-2") ? "sink-2-of-2" : "sink-1-of-2";
+
+    importing("417", "loan", " --timeout=3s").exits(3).says("line 2: 417: held up");
+    assertThat(changes).extracting(it -> it.getCreateJob().getJob()).containsOnly("loan");
   }
 
   @ParameterizedTest

@@ -1,12 +1,17 @@
 package custody.cli.input;
 
+import static java.time.temporal.ChronoUnit.DAYS;
 import static java.util.stream.Collectors.joining;
 
 import java.math.BigDecimal;
+import java.time.LocalDate;
+import java.time.Year;
+import java.time.ZoneOffset;
 import java.util.List;
 import java.util.Locale;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,22 +20,46 @@ import org.jspecify.annotations.Nullable;
  * @param value the same for every way of writing it. For a whole number, it is the plainest
  * @param layout for a date, its separators and where its year stands
  * @param parts for a date, its numbers in their order
+ * @param serials the days that it may stand for, as a spreadsheet numbers them
  */
-public record CellValue(String value, String layout, List<Integer> parts) {
-  private static final Pattern NUMBER = Pattern.compile("[-+]?\\d+([.,]\\d+)?");
-  private static final List<String> MONTHS =
+public record CellValue(
+    Form form, String value, String layout, List<Integer> parts, List<Long> serials) {
+  /** What it looks like. */
+  public enum Form {
+    NUMBER,
+    DAY,
+    DAY_AND_TIME
+  }
+
+  public static final List<String> MONTHS =
       List.of("jan feb mar apr may jun jul aug sep oct nov dec".split(" "));
+
+  private static final Pattern NUMBER = Pattern.compile("[-+]?\\d+([.,]\\d+)?");
   private static final String PART = "(?:(?:19|20)\\d\\d|\\d\\d?|" + String.join("|", MONTHS) + ")";
   private static final Pattern DATE =
       Pattern.compile(
           "(%1$s(?:[-/. ]%1$s){1,2})(?:[ t](\\d\\d?:\\d\\d)(?::\\d\\d)?)?".formatted(PART));
   private static final Pattern ONE_PART = Pattern.compile("\\d+|[a-z]{3}");
 
+  /** Spreadsheets count days from either of these. */
+  private static final List<LocalDate> DAY_0 =
+      List.of(LocalDate.of(1899, 12, 30), LocalDate.of(1904, 1, 1));
+
+  /** That of the last day of 2099. */
+  private static final BigDecimal LAST_SERIAL = BigDecimal.valueOf(73_050);
+
   /** Null for any other text. */
   public static @Nullable CellValue of(String name) {
     if (NUMBER.matcher(name).matches()) {
-      BigDecimal size = new BigDecimal(name.replace(',', '.')).abs().stripTrailingZeros();
-      return new CellValue((name.startsWith("-") ? "-" : "") + size.toPlainString(), "", List.of());
+      BigDecimal number = new BigDecimal(name.replace(',', '.')).stripTrailingZeros();
+      // A spreadsheet writes a serial number with no sign and no leading zero.
+      boolean mayBeSerial = "+-0".indexOf(name.charAt(0)) < 0 && number.compareTo(LAST_SERIAL) <= 0;
+      return new CellValue(
+          Form.NUMBER,
+          (name.startsWith("-") ? "-" : "") + number.abs().toPlainString(),
+          "",
+          List.of(),
+          mayBeSerial ? List.of(number.longValue()) : List.of());
     }
     String text = name.toLowerCase(Locale.ROOT);
     var date = DATE.matcher(text);
@@ -42,22 +71,83 @@ public record CellValue(String value, String layout, List<Integer> parts) {
     // A spreadsheet may drop the seconds, and add or drop midnight.
     List<Integer> minute = date.group(2) == null ? List.of(0, 0) : partsOf(date.group(2));
     return new CellValue(
+        date.group(2) == null ? Form.DAY : Form.DAY_AND_TIME,
         day + minute,
         text.replaceAll("\\d{4}", "Y").replaceAll("\\d+|[a-z]{3}", "n"),
-        partsOf(text));
+        partsOf(text),
+        serialsOf(numbersOf(date.group(1)).toList()));
   }
 
   private static List<Integer> partsOf(String date) {
+    return numbersOf(date).map(it -> it % 100).toList();
+  }
+
+  private static Stream<Integer> numbersOf(String date) {
     return ONE_PART
         .matcher(date)
         .results()
         .map(MatchResult::group)
-        .map(it -> MONTHS.contains(it) ? MONTHS.indexOf(it) + 1 : Integer.parseInt(it) % 100)
+        .map(it -> MONTHS.contains(it) ? MONTHS.indexOf(it) + 1 : Integer.parseInt(it));
+  }
+
+  /** Nothing says which number is the month. A date with no year gets that in which it is saved. */
+  private static List<Long> serialsOf(List<Integer> numbers) {
+    int a = numbers.get(0);
+    int b = numbers.get(1);
+    Stream<Stream<LocalDate>> readings;
+    if (numbers.size() == 3) {
+      int c = numbers.get(2);
+      readings = Stream.of(days(a, b, c), days(c, b, a), days(c, a, b));
+    } else {
+      int year = Year.now(ZoneOffset.UTC).getValue();
+      readings =
+          Stream.concat(
+              Stream.of(days(a, b, 1), days(b, a, 1)),
+              Stream.of(year - 1, year).flatMap(it -> Stream.of(days(it, a, b), days(it, b, a))));
+    }
+    return readings
+        .flatMap(it -> it)
+        .flatMap(day -> DAY_0.stream().map(first -> DAYS.between(first, day)))
+        .distinct()
         .toList();
   }
 
-  /** In one layout, 2027-01-10 and 2027-10-01 are two days. Either may become 1/10/2027. */
+  /** None if there is no such day. A year of two digits may be of either century. */
+  private static Stream<LocalDate> days(int year, int month, int day) {
+    if (month < 1 || month > 12 || day < 1 || day > 31) {
+      return Stream.empty();
+    }
+    return (year < 100 ? Stream.of(1900 + year, 2000 + year) : Stream.of(year))
+        .map(it -> LocalDate.of(it, month, 1))
+        .filter(first -> day <= first.lengthOfMonth())
+        .map(first -> first.withDayOfMonth(day));
+  }
+
+  /** Another name may be this one only if one of its {@link #soughtKeys} is among these. */
+  Stream<String> keys() {
+    return Stream.concat(Stream.of(value), keysOfSerials(form));
+  }
+
+  /** Two numbers of one day are not the same, and nor are two of its times. */
+  Stream<String> soughtKeys() {
+    Stream<Form> twins =
+        switch (form) {
+          case NUMBER -> Stream.of(Form.DAY, Form.DAY_AND_TIME);
+          case DAY -> Stream.of(Form.NUMBER, Form.DAY);
+          case DAY_AND_TIME -> Stream.of(Form.NUMBER);
+        };
+    return Stream.concat(Stream.of(value), twins.flatMap(this::keysOfSerials));
+  }
+
+  private Stream<String> keysOfSerials(Form written) {
+    return serials.stream().map(serial -> written + " " + serial);
+  }
+
+  /**
+   * Takes one that has a sought key. In one layout, 2027-01-10 and 2027-10-01 are two days. Either
+   * may become 1/10/2027.
+   */
   boolean mayBe(CellValue other) {
-    return value.equals(other.value) && (!layout.equals(other.layout) || parts.equals(other.parts));
+    return !layout.equals(other.layout) || parts.equals(other.parts);
   }
 }

@@ -1,12 +1,17 @@
 package custody.cli.input;
 
-import com.google.common.collect.HashMultimap;
+import static java.util.stream.Collectors.toSet;
+
+import com.google.common.collect.LinkedHashMultimap;
 import com.google.common.collect.SetMultimap;
 import custody.cli.Failure;
 import custody.cli.Text;
 import java.util.Collection;
 import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /**
@@ -24,27 +29,37 @@ public final class Respellings {
   /**
    * Checks names of which no two may be the same. One that is in use is a repeat, and so is safe.
    *
-   * @param taken at least those in use that have the value of any of these, if it has two spellings
+   * @param taken at least those in use that {@link #mayMatter}
+   * @param areAll false if more may be in use, so that no new number or date is safe
    */
-  public void check(Collection<Name> names, Stream<String> taken) {
-    SetMultimap<String, Spelt> byValue = HashMultimap.create();
-    names.forEach(name -> spelt(name.text()).forEach(it -> byValue.put(it.value().value(), it)));
-    Set<String> fresh = new HashSet<>();
-    names.forEach(name -> fresh.add(name.text()));
-    taken.forEach(name -> {
-      fresh.remove(name);
-      spelt(name)
-          .filter(it -> byValue.containsKey(it.value().value()))
-          .forEach(it -> byValue.put(it.value().value(), it));
-    });
+  public void check(Collection<Name> names, Stream<String> taken, boolean areAll) {
+    List<String> inUse = taken.filter(mayMatter(names)).toList();
+    SetMultimap<String, Spelt> byKey = LinkedHashMultimap.create();
+    Stream.concat(inUse.stream(), names.stream().map(Name::text))
+        .flatMap(Respellings::spelt)
+        .forEach(it -> it.value().keys().forEach(key -> byKey.put(key, it)));
+    Set<String> repeats = new HashSet<>(inUse);
     for (Name name : names) {
-      if (fresh.contains(name.text())) {
-        checkNew(name, byValue);
+      if (!repeats.contains(name.text())) {
+        checkNew(name, byKey, areAll);
       }
     }
   }
 
-  private void checkNew(Name name, SetMultimap<String, Spelt> byValue) {
+  /** Whether a name in use is one of these, or may be one that is written otherwise. */
+  public static Predicate<String> mayMatter(Collection<Name> names) {
+    Set<String> texts = names.stream().map(Name::text).collect(toSet());
+    Set<String> sought =
+        texts.stream()
+            .flatMap(Respellings::spelt)
+            .flatMap(it -> it.value().soughtKeys())
+            .collect(toSet());
+    return name ->
+        texts.contains(name)
+            || spelt(name).flatMap(it -> it.value().keys()).anyMatch(sought::contains);
+  }
+
+  private void checkNew(Name name, SetMultimap<String, Spelt> byKey, boolean areAll) {
     CellValue value = CellValue.of(name.text());
     if (!Spelling.isOne(name.text())) {
       bad.add(
@@ -52,13 +67,18 @@ public final class Respellings {
           Spelling.problemWith(name.text())
               + ". If it was ever sent as it is, leave it out instead");
     } else if (value != null) {
-      byValue.get(value.value()).stream()
+      value
+          .soughtKeys()
+          .flatMap(key -> byKey.get(key).stream())
           .filter(other -> !other.text().equals(name.text()) && other.value().mayBe(value))
-          .forEach(other ->
+          .map(Spelt::text)
+          .findFirst()
+          .or(() -> areAll ? Optional.empty() : Optional.of("a key that is too old to look up,"))
+          .ifPresent(other ->
               bad.add(
                   name.line(),
                   "%s may be %s as a spreadsheet saves it, and would then pay twice. Export the column as text or, if it is new, add --new-numbers"
-                      .formatted(name.text(), other.text())));
+                      .formatted(name.text(), other)));
     }
   }
 

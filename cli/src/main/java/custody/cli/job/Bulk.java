@@ -30,6 +30,7 @@ final class Bulk {
   private static final int ALL_WINDOWS = 32_000;
 
   private static final int PROBLEMS_SHOWN = 100;
+  private static final String HELD_UP = "held up";
 
   /** A job, and the line that named it, or 0 if it came from no file. */
   interface Item {
@@ -61,6 +62,11 @@ final class Bulk {
 
     static Outcome bad(String name, String detail) {
       return new Outcome(name, detail, Exit.FAILED);
+    }
+
+    /** No call was made, since some site did not answer beforehand. Other calls may succeed. */
+    static Outcome heldUp(String detail) {
+      return new Outcome(HELD_UP, detail, Exit.NO_ANSWER);
     }
 
     private static Outcome of(Throwable error) {
@@ -124,7 +130,7 @@ final class Bulk {
               : call.apply(item).exceptionally(Outcome::of);
       var _ =
           outcome.thenAccept(ended -> {
-            if (ended.exitCode() >= Exit.NO_ANSWER) {
+            if (ended.exitCode() >= Exit.NO_ANSWER && !ended.name().equals(HELD_UP)) {
               givenUp.add(shard);
             }
             count(item, ended);

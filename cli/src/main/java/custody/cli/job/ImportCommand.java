@@ -70,6 +70,7 @@ final class ImportCommand implements Callable<Integer> {
       inUse.checkIds(
           client, file, jobs.stream().map(it -> new Respellings.Name(it.line(), it.job())));
       if (dryRun) {
+        inUse.requireAllCompared();
         return Bulk.checked(jobs, "job", output);
       }
       int exitCode =
@@ -117,7 +118,11 @@ final class ImportCommand implements Callable<Integer> {
   }
 
   private CompletableFuture<Bulk.Outcome> create(CustodyClient client, NewJob job) {
-    return client.create(job.zone(), requestOf(job)).thenApply(reply -> outcome(job, reply));
+    return inUse
+        .heldUp(job.line())
+        .map(CompletableFuture::completedFuture)
+        .orElseGet(() ->
+            client.create(job.zone(), requestOf(job)).thenApply(reply -> outcome(job, reply)));
   }
 
   private Bulk.Outcome outcome(NewJob job, CreateJobReply reply) {

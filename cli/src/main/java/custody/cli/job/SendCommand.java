@@ -123,19 +123,25 @@ final class SendCommand implements Callable<Integer> {
     List<Line> lines = rows.readInstructions(file, COLUMNS, job, this::parse);
     checkKeys(file.toString(), lines);
     if (dryRun) {
+      inUse.requireAllCompared();
       return Bulk.checked(lines, "instruction", output);
     }
+    // A job gets its rows in order, so all of them wait if one does.
+    var heldUp = new HashMap<String, Bulk.Outcome>();
+    lines.forEach(it -> inUse.heldUp(it.line()).ifPresent(why -> heldUp.put(it.job(), why)));
     try (CustodyClient client = connection.open()) {
       return Bulk.run(
               "Sending",
               client.directory().shards(),
               inCalls(client, lines),
               it ->
-                  it.call()
-                      .send()
-                      .thenApply(all ->
-                          Bulk.Outcome.good(
-                              all.get(it.index()).getRepeated() ? "already sent" : "sent")))
+                  heldUp.containsKey(it.job())
+                      ? CompletableFuture.completedFuture(heldUp.get(it.job()))
+                      : it.call()
+                          .send()
+                          .thenApply(all ->
+                              Bulk.Outcome.good(
+                                  all.get(it.index()).getRepeated() ? "already sent" : "sent")))
           .report("instruction", output);
     }
   }
@@ -168,6 +174,7 @@ final class SendCommand implements Callable<Integer> {
     Item instruction = checked(job, key, bytes);
     if (!Spelling.isOne(key)) {
       checkKeys("the command", List.of(new Line(1, job, instruction)));
+      inUse.requireAllCompared();
     }
     try (CustodyClient client = connection.open()) {
       AcceptedInstruction accepted = await(client.job(job).send(List.of(instruction))).getFirst();
