@@ -37,8 +37,12 @@ public final class Decisions {
    * One answer or step.
    *
    * @param name the payment's id, or the step's number
+   * @param wasInInbox whether the list showed an answer that its job could still hear, so that the
+   *     operator had no cause to act on it
    */
-  public record Item(String job, String name) {}
+  public record Item(String job, String name, boolean wasInInbox) {}
+
+  static final String IN_INBOX = "in its inbox";
 
   private Decisions() {}
 
@@ -51,7 +55,7 @@ public final class Decisions {
   public static List<Item> chosen(
       @Nullable String job, @Nullable String name, @Nullable Path file, String field) {
     if (file == null && job != null && name != null) {
-      return List.of(new Item(job, name));
+      return List.of(new Item(job, name, /* wasInInbox= */ false));
     } else if (file == null || job != null) {
       throw Failure.badInput("give a job and its %s, or else --file", field);
     }
@@ -74,7 +78,10 @@ public final class Decisions {
       if (JsonParser.parseString(line) instanceof JsonObject row
           && row.get("job") instanceof JsonPrimitive job
           && row.get(field) instanceof JsonPrimitive name) {
-        return new Item(job.getAsString(), name.getAsString());
+        return new Item(
+            job.getAsString(),
+            name.getAsString(),
+            new JsonPrimitive(IN_INBOX).equals(row.get("state")));
       }
     } catch (JsonParseException _) {
       // Reported like any other line that names nothing.
@@ -90,8 +97,15 @@ public final class Decisions {
       String verb,
       BiFunction<DeliveryClient, List<Item>, CompletableFuture<List<String>>> call) {
     Map<String, List<Item>> byShard =
-        items.stream().collect(groupingBy(it -> client.directory().shards().siteOf(it.job())));
-    var refused = new ArrayList<Item>();
+        items.stream()
+            .filter(it -> !it.wasInInbox())
+            .collect(groupingBy(it -> client.directory().shards().siteOf(it.job())));
+    var refused = new ArrayList<>(items.stream().filter(Item::wasInInbox).toList());
+    for (Item item : refused) {
+      System.err.printf(
+          "%s: refused, since it was in the job's inbox when the list was saved. List the answers again%n",
+          Text.printable(item.job() + " " + item.name()));
+    }
     Sites.each(
         byShard.keySet().stream().sorted().toList(),
         shard -> {

@@ -145,7 +145,7 @@ public final class DeliveryCommand {
     if (it.hasDismissed()) {
       return Decisions.describe("dismissed", it.getDismissed());
     }
-    return it.getKeptBecause().isEmpty() ? "in its inbox" : "kept: " + it.getKeptBecause();
+    return it.getKeptBecause().isEmpty() ? Decisions.IN_INBOX : "kept: " + it.getKeptBecause();
   }
 
   @Command(
