@@ -27,7 +27,7 @@ Nothing here was timed. Each choice was made by what it would break.
 
 No rule can know beforehand which names a job will compute. So two cases are left, and both stop jobs and pay nothing wrong.
 A job that took a file from another kind's jar by a computed name fails after the upgrade. And a jar that adds a provider of a service that a job loads changes that job's build.
-One case is silent: a version gets no class and no service provider from another version's jar, which 0.5.0 allowed. Failing there would block a version that drops a library.
+A version that [used another version's jar](bugs/version-misses-another-versions-provider.md) stops too.
 
 ## The upgrade
 

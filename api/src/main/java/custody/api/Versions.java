@@ -84,6 +84,13 @@ public final class Versions {
                 && formerly(one).equals(formerly(other))));
   }
 
+  /** One build may come with and without its former fingerprint. */
+  public static boolean isSame(Code one, Code other) {
+    return one.getKind().equals(other.getKind())
+        && one.getVersion() == other.getVersion()
+        && one.getFingerprint().equals(other.getFingerprint());
+  }
+
   /** An accepted build as a worker that has it describes it. */
   public static Code asOffered(Code build) {
     return build.toBuilder().clearInherited().build();

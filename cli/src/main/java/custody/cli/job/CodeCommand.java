@@ -52,13 +52,27 @@ public final class CodeCommand {
                   client,
                   zone -> {
                     ZoneInfo info = await(client.zone(zone).info());
-                    Stream.concat(info.getCodeList().stream(), offered(info))
-                        .map(Versions::asOffered)
-                        .distinct()
-                        .sorted(comparing(Code::getKind).thenComparingInt(Code::getVersion))
-                        .forEach(code -> rows.add(cells(zone, info, code)));
+                    builds(info).forEach(code -> rows.add(cells(zone, info, code)));
                   }));
     }
+  }
+
+  /** Those that the zone accepts or its workers have, each once. */
+  static Stream<Code> builds(ZoneInfo zone) {
+    return Stream.concat(zone.getCodeList().stream(), offered(zone))
+        .map(code -> asListed(zone, code))
+        .distinct()
+        .sorted(comparing(Code::getKind).thenComparingInt(Code::getVersion));
+  }
+
+  /** A worker of 0.5.0 knows an accepted build only by its former fingerprint. */
+  private static Code asListed(ZoneInfo zone, Code code) {
+    return Stream.concat(
+            zone.getCodeList().stream().filter(it -> Versions.isSame(it, code)),
+            zone.getCodeList().stream().filter(it -> Versions.formerly(it).equals(code)))
+        .findFirst()
+        .map(Versions::asOffered)
+        .orElse(code);
   }
 
   private static Object[] cells(String zone, ZoneInfo info, Code code) {
@@ -68,7 +82,7 @@ public final class CodeCommand {
       code.getVersion(),
       code.getFingerprint(),
       isAccepted(info, code) ? "yes" : "no",
-      offered(info).filter(code::equals).count()
+      offered(info).filter(it -> asListed(info, it).equals(code)).count()
     };
   }
 

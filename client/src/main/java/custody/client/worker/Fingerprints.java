@@ -14,7 +14,9 @@ import java.util.stream.Stream;
  *
  * @param present covers all that the job's loader serves from its jars, and their order where that
  *     decides what it serves
- * @param former what 0.5.0 computed for the same jars, by which a zone may have accepted them
+ * @param former what 0.5.0 computed for the same jars, by which a zone may have accepted them. It
+ *     is empty if 0.5.0 let the job read another version's jar, so that an operator must accept the
+ *     build again
  */
 public record Fingerprints(String present, String former) {
   /** Of a job that came from no jar. */
@@ -30,7 +32,9 @@ public record Fingerprints(String present, String former) {
     Stream<String> jars = path.inFixedOrder().stream().map(it -> it.hash);
     return new Fingerprints(
         hash(Stream.concat(jars, contestedFiles(path))),
-        hash(path.named().stream().map(it -> it.formerHash).sorted()));
+        !path.missed().isEmpty()
+            ? ""
+            : hash(path.named().stream().map(it -> it.formerHash).sorted()));
   }
 
   /** Each name under which jars have different contents, with those in the order served. */

@@ -18,6 +18,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.jar.JarEntry;
 import java.util.stream.Stream;
+import java.util.zip.ZipException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -30,6 +31,7 @@ final class GivenJars {
 
   private final Map<Path, JarCopy> copies = new HashMap<>();
   private final Map<JarCopy, Set<String>> references = new HashMap<>();
+  private final Set<Path> notJars = new HashSet<>();
   private final List<JarCopy> all;
   private final List<JarCopy> libraries;
 
@@ -78,7 +80,7 @@ final class GivenJars {
   JobPath pathOf(JarCopy jar) {
     List<JarCopy> named = Stream.concat(Stream.of(jar), libraries.stream()).toList();
     if (declared.size() == 1) {
-      return new JobPath(withTheirLibraries(all), named, List.of(), List.of());
+      return new JobPath(withTheirLibraries(all), named, List.of(), List.of(), Set.of());
     }
     // A library that is named before the jar may be meant to override it, or to serve another.
     for (JarCopy earlier : all.subList(0, all.indexOf(jar))) {
@@ -88,16 +90,43 @@ final class GivenJars {
     }
     List<String> own = requireNonNull(declared.get(jar));
     var otherKinds = new ArrayList<JarCopy>();
-    var earlierVersions = new ArrayList<JarCopy>();
+    var otherVersions = new ArrayList<JarCopy>();
     declared.forEach((other, classes) -> {
       if (Collections.disjoint(classes, own)) {
         otherKinds.add(other);
-      } else if (all.indexOf(other) < all.indexOf(jar)) {
-        earlierVersions.add(other);
+      } else if (!other.equals(jar)) {
+        otherVersions.add(other);
       }
     });
     List<JarCopy> path = withThoseThatTheyUse(named, otherKinds);
-    return new JobPath(path, named, beside(path, otherKinds), beside(path, earlierVersions));
+    List<JarCopy> leftOut = beside(path, otherVersions);
+    return new JobPath(path, named, beside(path, otherKinds), leftOut, missedIn(leftOut, path));
+  }
+
+  /**
+   * A version reads the same beside others as it does alone. Release 0.5.0 served it their files
+   * too, and nothing says whether it relied on that. Any provider counts, since the JDK and the
+   * worker's libraries load services that the build does not name.
+   */
+  private Set<String> missedIn(List<JarCopy> otherVersions, List<JarCopy> path) {
+    var missed = new HashSet<String>();
+    for (JarCopy other : otherVersions) {
+      List<String> files =
+          Stream.concat(filesNamedBy(path), other.names().filter(NamedFiles::isService))
+              .filter(file -> adds(other, file, path))
+              .distinct()
+              .sorted()
+              .toList();
+      if (!files.isEmpty()) {
+        LOG.warn(
+            "The build of {} gets nothing from {}, though release 0.5.0 gave it {}. If its jobs need that, add it to the build. If only 0.5.0 has accepted the build, it runs no job until `custody code accept`",
+            path.getFirst().original,
+            other.original,
+            files);
+      }
+      missed.addAll(files);
+    }
+    return missed;
   }
 
   private List<JarCopy> beside(List<JarCopy> path, List<JarCopy> jars) {
@@ -131,10 +160,13 @@ final class GivenJars {
   }
 
   private Optional<String> fileFor(List<JarCopy> path, List<JarCopy> other) {
-    return path.stream()
-        .flatMap(jar -> references.computeIfAbsent(jar, NamedFiles::in).stream())
+    return filesNamedBy(path)
         .filter(file -> other.stream().anyMatch(jar -> adds(jar, file, path)))
         .findFirst();
+  }
+
+  private Stream<String> filesNamedBy(List<JarCopy> path) {
+    return path.stream().flatMap(jar -> references.computeIfAbsent(jar, NamedFiles::in).stream());
   }
 
   /** A service's providers are taken from every jar, and any other file from the first. */
@@ -143,7 +175,7 @@ final class GivenJars {
       return false;
     }
     Stream<JarCopy> having = path.stream().filter(it -> it.hasFile(file));
-    return file.startsWith(NamedFiles.SERVICES)
+    return NamedFiles.isService(file)
         ? having.noneMatch(it -> it.hashOf(file).equals(jar.hashOf(file)))
         : having.findAny().isEmpty() && Job.class.getClassLoader().getResource(file) == null;
   }
@@ -159,11 +191,25 @@ final class GivenJars {
     if (found.add(jar)) {
       for (Path library : jar.libraries) {
         if (Files.isRegularFile(library)) {
-          addWithItsLibraries(copyOf(library), found);
+          libraryAt(library).ifPresent(it -> addWithItsLibraries(it, found));
         } else if (Files.isDirectory(library) && isCopied(library, jar)) {
           found.add(copies.computeIfAbsent(library.normalize(), JarCopy::ofFolder));
         }
       }
+    }
+  }
+
+  /** Build tools list files such as a .pom or a .so beside the jars, and Java skips those. */
+  private Optional<JarCopy> libraryAt(Path file) {
+    try {
+      return notJars.contains(file) ? Optional.empty() : Optional.of(copyOf(file));
+    } catch (IllegalArgumentException e) {
+      if (!(e.getCause() instanceof ZipException)) {
+        throw e;
+      }
+      LOG.warn("A manifest's Class-Path names {}, which is no jar, so it is left out", file);
+      notJars.add(file);
+      return Optional.empty();
     }
   }
 

@@ -103,7 +103,7 @@ final class JobLoader extends URLClassLoader {
       try {
         return isShared ? define(name) : WORKERS.loadClass(name);
       } catch (ClassNotFoundException e) {
-        refuseIfIn(path.otherKinds(), fileOf(name), List.of());
+        refuseIfBeside(fileOf(name));
         throw e;
       }
     }
@@ -137,8 +137,7 @@ final class JobLoader extends URLClassLoader {
     JarCopy jar = firstHaving(name);
     URL found = jar == null ? super.findResource(name) : JarUrls.of(jar, name);
     if (found == null) {
-      refuseIfIn(path.otherKinds(), name, List.of());
-      refuseIfIn(path.earlierVersions(), name, List.of());
+      refuseIfBeside(name);
     }
     return found;
   }
@@ -148,6 +147,9 @@ final class JobLoader extends URLClassLoader {
     List<JarCopy> having = path.having(name);
     refuseIfInFolderOf(path.jars(), name, having);
     refuseIfIn(path.otherKinds(), name, having);
+    if (having.isEmpty()) {
+      refuseIfBeside(name);
+    }
     var found = new ArrayList<>(having.stream().map(jar -> JarUrls.of(jar, name)).toList());
     super.findResources(name).asIterator().forEachRemaining(found::add);
     return Collections.enumeration(found);
@@ -159,6 +161,14 @@ final class JobLoader extends URLClassLoader {
     int passed = first.isEmpty() ? jars.size() : jars.indexOf(first.getFirst());
     refuseIfInFolderOf(jars.subList(0, passed), name, first);
     return first.isEmpty() ? null : first.getFirst();
+  }
+
+  /** Takes a file that the build lacks. The fingerprints account for those that are missed. */
+  private void refuseIfBeside(String name) {
+    refuseIfIn(path.otherKinds(), name, List.of());
+    if (!path.missed().contains(name)) {
+      refuseIfIn(path.otherVersions(), name, List.of());
+    }
   }
 
   private void refuseIfIn(List<JarCopy> leftOut, String name, List<JarCopy> served) {

@@ -3,6 +3,7 @@ package custody.client.worker;
 import static java.util.Comparator.comparing;
 
 import java.util.List;
+import java.util.Set;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
@@ -12,13 +13,15 @@ import java.util.stream.Stream;
  * @param jars where the job looks, in order
  * @param named its own jar, and then the libraries that the worker was given
  * @param otherKinds other jobs' jars that are no part of the build
- * @param earlierVersions the job's jars that were given before its own, which are none either
+ * @param otherVersions the jars of the job's other versions, which are none either
+ * @param missed the files that those would add, and that the build is known to ask for
  */
 record JobPath(
     List<JarCopy> jars,
     List<JarCopy> named,
     List<JarCopy> otherKinds,
-    List<JarCopy> earlierVersions) {
+    List<JarCopy> otherVersions,
+    Set<String> missed) {
   /** Most jars have these, each with its own contents. */
   private static final Pattern NOTES =
       Pattern.compile(

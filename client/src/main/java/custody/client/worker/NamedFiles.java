@@ -15,9 +15,14 @@ import java.util.jar.JarEntry;
  * another that only another job's jar has, {@link JobLoader} fails the step.
  */
 final class NamedFiles {
-  static final String SERVICES = "META-INF/services/";
+  private static final String SERVICES = "META-INF/services/";
 
   private NamedFiles() {}
+
+  /** Whether the file lists the providers of a service, other than that of jobs. */
+  static boolean isService(String file) {
+    return file.startsWith(SERVICES) && !file.equals(Jobs.SERVICE_FILE);
+  }
 
   static Set<String> in(JarCopy jar) {
     var files = new HashSet<String>();

@@ -19,6 +19,7 @@ import java.util.HexFormat;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.jar.JarEntry;
 import java.util.jar.JarFile;
@@ -230,7 +231,8 @@ class FingerprintsTest {
             .map(it -> JarCopy.of(directory.resolve(it + ".jar")))
             .toList();
 
-    assertThat(Fingerprints.of(new JobPath(copies, copies, List.of(), List.of())).former())
+    assertThat(
+            Fingerprints.of(new JobPath(copies, copies, List.of(), List.of(), Set.of())).former())
         .isEqualTo("ba5944603e31df2b");
   }
 

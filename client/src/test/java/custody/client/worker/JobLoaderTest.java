@@ -3,6 +3,8 @@ package custody.client.worker;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.io.MoreFiles;
+import com.google.common.io.RecursiveDeleteOption;
 import custody.api.Start;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -137,6 +139,72 @@ class JobLoaderTest {
         .contains("fees_de.properties", "outside its build");
   }
 
+  @Test
+  void aVersionThatLacksAnothersProviderOrNamedClassIsNoBuildOfTheLastRelease() throws Exception {
+    String providers = "java.util.ServiceLoader.load(Runnable.class).stream().count()";
+    String optional = "Class.forName(getClass().getModule(), \"com.bank.Rates\") == null ? 1 : 2";
+    write("Rates.java", "package com.bank; public class Rates {}");
+    Path rates = versionThatPays(1, "1");
+    write("Fees.java", "public class Fees implements Runnable { public void run() {} }");
+    write("META-INF/services/java.lang.Runnable", "Fees");
+    Path fees = versionThatPays(2, "1");
+
+    for (List<Path> jars :
+        List.of(
+            List.of(rates, versionThatPays(3, optional)),
+            List.of(fees, versionThatPays(4, providers)))) {
+      Fingerprints alone = Fingerprints.of(Jobs.load(List.of(jars.getLast())).getFirst());
+      assertThat(alone.former()).isNotEmpty();
+      var beside = new Fingerprints(alone.present(), "");
+      assertThat(Fingerprints.of(Jobs.load(jars).getLast())).isEqualTo(beside);
+      assertThat(Fingerprints.of(Jobs.load(jars.reversed()).getFirst())).isEqualTo(beside);
+      assertThat(Fingerprints.of(Jobs.load(jars).getFirst()).former()).isNotEmpty();
+      assertThat(resultOf(Jobs.load(jars).getLast())).isInstanceOf(Computed.Stepped.class);
+    }
+  }
+
+  @Test
+  void aVersionFailsIfItComputesTheNameOfAnothersClassOrFile() throws Exception {
+    write("Rates.java", "package com.bank; public class Rates {}");
+    write("fees_de.properties", "fee=100");
+    Path other = versionThatPays(1, "1");
+    write("fees.properties", "fee=999");
+    Path readsFile = versionThatPays(2, GERMAN_FEE);
+    Path loadsClass =
+        versionThatPays(
+            3,
+            "Class.forName(getClass().getModule(), \"com.bank.\".concat(\"Rates\")) == null ? 1 : 2");
+
+    for (Path jar : List.of(readsFile, loadsClass)) {
+      assertThat(
+              List.of(
+                  Jobs.load(List.of(other, jar)).getLast(),
+                  Jobs.load(List.of(jar, other)).getFirst()))
+          .allSatisfy(job ->
+              assertThat(resultOf(job).toString()).contains("Card-1.jar", "outside its build"));
+    }
+  }
+
+  @Test
+  void aClassPathMayNameAFileThatIsNoJar() throws Exception {
+    Path card = jarThatPays("1");
+    Files.writeString(directory.resolve("parent.pom"), "<project/>");
+    Path manifest = Files.writeString(directory.resolve("manifest"), "Class-Path: parent.pom\n");
+    run("jar", "ufm", card.toString(), manifest.toString());
+
+    assertThat(amountOf(Jobs.load(List.of(card)).getFirst())).isOne();
+    assertThatThrownBy(() -> Jobs.load(List.of(card, directory.resolve("parent.pom"))))
+        .hasMessageContaining("parent.pom as a jar");
+  }
+
+  /** It has the files that were written since the last one. */
+  private Path versionThatPays(int version, String amount) throws IOException {
+    Path jar =
+        Files.move(jarThatPays(amount, version), directory.resolve("Card-" + version + ".jar"));
+    MoreFiles.deleteRecursively(directory.resolve(name), RecursiveDeleteOption.ALLOW_INSECURE);
+    return jar;
+  }
+
   private long amountOf(String expression) throws Exception {
     return amountOf(Jobs.load(List.of(jarThatPays(expression))).getFirst());
   }
@@ -160,6 +228,10 @@ class JobLoaderTest {
   }
 
   private Path jarThatPays(String amount) throws IOException {
+    return jarThatPays(amount, 1);
+  }
+
+  private Path jarThatPays(String amount, int version) throws IOException {
     write("META-INF/services/" + Job.class.getName(), name);
     write(
         name + ".java",
@@ -167,13 +239,14 @@ class JobLoaderTest {
         import custody.client.worker.*;
         public class %1$s implements Job {
           public String kind() { return "%1$s"; }
+          public int version() { return %3$d; }
           public Step step(com.google.protobuf.ByteString state, long number) {
             return new Step.Finish(java.util.List.of(custody.api.Effect.newBuilder()
                 .setPayer("a").setPayee("b").setCurrency("EUR").setAmount(%2$s).build()));
           }
         }
         """
-            .formatted(name, amount));
+            .formatted(name, amount, version));
     String folder = directory.resolve(name).toString();
     var javac = new ArrayList<>(List.of("-proc:none", "-d", folder));
     try (var files = Files.list(Path.of(folder))) {

@@ -154,7 +154,7 @@ public final class AcceptedCode {
   }
 
   private boolean isListed(Code build) {
-    return of(build.getKind()).stream().map(Versions::asOffered).anyMatch(build::equals);
+    return of(build.getKind()).stream().anyMatch(it -> Versions.isSame(it, build));
   }
 
   private void dropBlank(Code beside) {
@@ -179,15 +179,24 @@ public final class AcceptedCode {
       return;
     }
     List<Code> earlier =
-        builds.stream().filter(it -> it.getVersion() == code.getVersion()).toList();
-    if (earlier.size() == MOST_BUILDS_OF_A_VERSION) {
-      builds.remove(earlier.getFirst());
+        builds.stream()
+            .filter(it -> it.getVersion() == code.getVersion())
+            .map(AcceptedCode::asAccepted)
+            .distinct()
+            .toList();
+    if (earlier.size() == MOST_BUILDS_OF_A_VERSION && !earlier.contains(asAccepted(code))) {
+      builds.removeIf(it -> asAccepted(it).equals(earlier.getFirst()));
     } else if (all().size() >= MOST_BUILDS) {
       throw Refused.notNow("a zone accepts at most " + MOST_BUILDS + " builds; drop old versions");
     }
     builds.add(code);
     builds.sort(comparingInt(Code::getVersion));
     put(builds);
+  }
+
+  /** The builds that were pinned from one of 0.5.0 count as that one. */
+  private static Code asAccepted(Code build) {
+    return build.getInherited() ? Versions.formerly(build) : build;
   }
 
   void drop(String kind, int version) {

@@ -251,6 +251,29 @@ final class VersionsTest extends Script {
   }
 
   @Test
+  @StartsWithFormat(number = 7, sites = "z1")
+  void andTheyCountAsOneOfTheBuildsThatAZoneKeeps() {
+    restartWith(z1, "older");
+    restartWith(z1, new Fingerprints("0", "former"));
+    assertThat(z1.operator.live().accept(KIND, 1).await().getSetCode().getChanged()).isTrue();
+    for (int i = 1; i < 5; i++) {
+      z1.build = new Fingerprints("" + i, "former");
+      z1.addWorker();
+    }
+    seconds(1);
+
+    z1.finalizeFormat();
+    seconds(2);
+
+    for (int i = 0; i < 5; i++) {
+      restartWith(z1, new Fingerprints("" + i, "former"));
+      assertPaysIn(z1);
+    }
+    restartWith(z1, "older");
+    assertPaysIn(z1);
+  }
+
+  @Test
   @StartsWithFormat(
       number = 7,
       sites = {"z1", "z2"})
