@@ -16,7 +16,13 @@ A step that the sink confirmed and then lost has its amounts only if some worker
 ## An operator's Retire
 
 A Retire erases the state as it is logged, and the job may pay until the sink has it. Stopping the worker first is not enough, since a write may be in flight. Only a record fences the epoch.
-A pause before the Retire was tried, and taken out again. [That bug is open](bugs/retired-jobs-steps-in-doubt-stay-unknown.md).
+
+| Option | Result |
+| --- | --- |
+| A pause first, of which only the leader's memory knows | [Tried, and taken out](bugs/retired-jobs-steps-in-doubt-stay-unknown.md) |
+| The Retire comes at once, and the zone keeps the state | Not tried. Workers would have to run, and the sink to hear, an epoch that has ended. No standby could replay the job if its zone were lost. Format 7 erases the state, so it would keep the bug |
+| The client pauses first | Not tried. Any other caller of `RetireJob` would lose amounts |
+| **A pause first, with the wish in the zone's log** | It needs nothing new from workers. Format 7 lacks only the logged wish |
 
 ## Wrong guesses
 
@@ -28,4 +34,5 @@ A pause before the Retire was tried, and taken out again. [That bug is open](bug
 - A job that has paid in about the last second leaves with its stored state. The receiver replays up to 100 steps or so, and needs one more round trip to the sink before it pays. That second is the log's 200 ms, one write, and the 500 ms between a zone's probes.
 - While the storage is away no state is stored, so replays grow with the outage, and `code drop` waits.
 - A zone's leader holds up to 16 MiB of checkpoints, each for at most 10 s.
+- An operator's retirement has one more record, and waits for the log twice.
 - A zone of 0.5.0 does not keep the rule.

@@ -1,19 +1,25 @@
 # retired-jobs-steps-in-doubt-stay-unknown
 
-**Open.** Found by a review of the bugs of 0.5.0 (a model). Rank 1.
+**Found by** a review of the bugs of 0.5.0 (a model). Rank 1.
 
-**How it shows.** An operator retires a job whose last steps are not in the off-site log, and the sink is then lost. Those steps are listed in doubt as `unknown`. To avoid it, run `job pause` first, and retire the job once that has succeeded.
+**How it showed.** An operator retired a job whose last steps were not in the off-site log, and the sink was then lost. Those steps were listed in doubt as `unknown`. About one seed in a hundred showed it.
 
-**Cause.** The zone erases the job's state as it logs the Retire, so nothing can replay the steps.
+**Cause.** The zone erased the job's state as it logged the Retire, so nothing could replay the steps.
 
-**What was tried.** The zone wrote a pause, waited until that was shipped and any steps in doubt were replayed, and then wrote the Retire. That kept every amount in the simulator. But only the leader's memory knew of the retirement, and a tester (a model) and the outside check found three faults:
+**Fix.** `Retirements` pauses the job, and logs the wish to retire it in the same command. Every leader writes the Retire once the pause is shipped and any steps in doubt are replayed or settled. See [the options](../states-wait-for-the-log.md#an-operators-retire).
 
-- A move between the two records left the job paused for good, and the caller heard a refusal. An election would leave it paused too.
-- A retirement that had timed out still happened when the storage returned.
-- A call with no epoch that raced the job's arrival skipped the pause.
+**What failed first.** The first fix kept the wish only in the leader's memory. A tester (a model) and the outside check found three faults, and it was taken out:
 
-A job that stops with no fault is worse than the bug, so the pause was taken out.
+| Fault | Now |
+| --- | --- |
+| A move or an election between the two records left the job paused for good, and the caller heard a refusal | No such job is sealed, and a new leader reads the wish |
+| A retirement that had timed out showed no trace, and happened when the storage returned | It still happens, as any logged change does, and `job show` says so meanwhile |
+| A call with no epoch that raced the job's arrival skipped the pause | The leader proposes no Retire for a job that it does not hold |
 
-**What is left to try.** Log the wish to retire with the pause. Seal no such job, and have every leader finish the retirement from the log.
+An excuse for such jobs in the simulator's checker was tried too, and removed, since it hid the bug from every long run.
 
-**Test.** `UnshippedStepsTest.anOperatorsRetireKeepsTheAmountsOfStepsThatAreNotShipped`, marked as a known bug. About one seed in a hundred shows it too. The six among the fixed seeds are a known bug in `FailingSeedsTest`. An excuse for such jobs in the checker was tried first, and removed, since it would hide the bug from every long run.
+**Tests.** `RetirementTest`, `UnshippedStepsTest.aJobThatIsBeingRetiredReplaysItsStepsFirst`, and six of the fixed seeds.
+
+**Cost.** A retirement has one more record, and waits for the log twice. A drain waits for it. A job whose steps in doubt nobody can replay ends only once they are settled.
+
+The wish is lost with a takeover or a restore of the zone, and with an election before the zone has format 8. The job then stays paused and keeps its amounts. A caller that still waits gets `may_be_paused`, and the Java client retires the job where it now is.

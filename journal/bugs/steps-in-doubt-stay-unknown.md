@@ -6,6 +6,6 @@
 
 **Cause.** A zone stored a state past a step that the off-site log lacked, or erased the state with a Retire. No replay could then show that step.
 
-**Fix.** S10, for all but [an operator's Retire](retired-jobs-steps-in-doubt-stay-unknown.md). See [states and the off-site log](../states-wait-for-the-log.md), which has the options and the cost.
+**Fix.** S10. [An operator's Retire](retired-jobs-steps-in-doubt-stay-unknown.md) took a second attempt. See [states and the off-site log](../states-wait-for-the-log.md), which has the options and the cost.
 
 **Test.** `UnshippedStepsTest`, and the simulator's promise `CONFIRMED_HAS_AMOUNTS`, which catches the planted bug `state-stored-past-the-log`.

@@ -39,6 +39,8 @@ These keep their assertions, unless the row says otherwise.
 | `CanariesTest.aSenderOf041…` | It waits for its own kind to leave the list | Live kinds are listed too |
 | `FullZoneTest` | It sets the heap through the host | The limit is that of a majority |
 | `FingerprintsTest` | A folder that a manifest names is part of the build. `JobLoaderTest` has the refusal | Such a folder is hashed and served |
+| `AuditIT`, `ExportIT`, `OffsiteLogIT` | A retired job has one more record and epoch. While the storage is away it is paused, and not retired | A retirement begins with a pause |
+| `UnshippedFactsTest.aPauseAndARetirement…` | The storage fails once the zone has written the Retire | The same |
 | `RollingUpgradeIT` | It starts from 0.5.0 | That is the last release. Older data opens by a stop, which the tests of released data cover |
 | The simulator's scripts | They create with `no_wait_for_copy`. Seeds use the default | A create waits for its copy |
 | Tests that import or send a file | They give `--count` | It is required |
@@ -46,7 +48,7 @@ These keep their assertions, unless the row says otherwise.
 ## The simulator's checks
 
 - `LiveBooks` lets a sleeping job's step come before its instant if 250 or more instructions wait for it. Only the test of a backlog sends them.
-- `SimulationTest` leaves five seeds to `FailingSeedsTest`, and `OldFormatSimulationTest` one. The new promise `CONFIRMED_HAS_AMOUNTS` shows [an open bug](../bugs/retired-jobs-steps-in-doubt-stay-unknown.md) in them.
+- The check of a record accepts a retirement's pause, only in a zone that was asked to retire that job.
 - In seeds, the operator opens a closed standby that holds a write-off up, or gives up if a drain forbids that.
 
 ## Scripts of bugs
@@ -54,6 +56,7 @@ These keep their assertions, unless the row says otherwise.
 | Script | Change |
 | --- | --- |
 | `check-backup-passes-a-log-that-recover-refuses` | It upgrades from 0.4.1 with a stop, since only 0.5.0 can be upgraded one process at a time |
+| `void-pause-is-acknowledged` | Its set-up waits until the retiring job is paused or has its Retire, since no Retire is written while the storage is away |
 | `optools.py` | Its set-up waits for the `status` of the release that it started |
 | `release-pays-another-builds-amounts` | Its set-up polls `GetHeads`, since `ListHeads` waits for the log |
 | `repeated-skip-drops-another-instruction` | It skips whatever the history shows, since no history shows an unshipped instruction |

@@ -66,7 +66,7 @@ final class Operation {
       case MOVE -> reply.getMove().getOutcome() == MoveReply.Outcome.EPOCH_NOT_HELD;
       case RETIRE_JOB ->
           switch (reply.getRetireJob().getJob().getStatus()) {
-            case SEALED, DEPARTED -> true;
+            case SEALED, DEPARTED -> !reply.getRetireJob().getMayBePaused();
             default -> false;
           };
       default -> false;

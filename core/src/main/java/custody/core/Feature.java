@@ -125,6 +125,9 @@ public enum Feature {
   /** After an import from its database, a shard holds the jobs whose skips it may have lost. */
   CHECKED_INBOXES(8),
 
+  /** A zone logs that it will retire a job that it has paused for that. */
+  RETIRE_WISHES(8),
+
   /** A zone honours senders, and tells its peers which. */
   SENDERS(7),
   /** A drain counts bytes, and can be undone. */

@@ -189,8 +189,8 @@ class AuditIT {
   @Test
   void aRetiredJobMayAwaitTheSinksReplyButNotRun() {
     cluster.ok("job", "retire", "local-1");
-    assertThat(audit("z01", claiming("local-1", 1, WAITING)).findings()).isEmpty();
-    finds(audit("z01", claiming("local-1", 1, RUNNING)), Check.HOLDER, "local-1", "RETIRE");
+    assertThat(audit("z01", claiming("local-1", 2, WAITING)).findings()).isEmpty();
+    finds(audit("z01", claiming("local-1", 2, RUNNING)), Check.HOLDER, "local-1", "RETIRE");
   }
 
   @Test

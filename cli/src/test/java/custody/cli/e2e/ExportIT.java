@@ -97,7 +97,7 @@ class ExportIT {
   @Test
   void acceptGenuineExports() throws IOException {
     String both = cluster.ok("lineage", "export", "exported", "exported-too").out();
-    verify(both).forEach(result -> result.exits(0).says("8 records", "exported-too"));
+    verify(both).forEach(result -> result.exits(0).says("9 records", "exported-too"));
   }
 
   @Test
@@ -223,7 +223,7 @@ class ExportIT {
           SiteKeys.create(directory.resolve(shard), shard, List.of("127.0.0.1:7000")));
     }
     federation.clearSink();
-    verify(text()).forEach(result -> result.exits(0).says("8 records"));
+    verify(text()).forEach(result -> result.exits(0).says("9 records"));
   }
 
   @Test
@@ -234,7 +234,7 @@ class ExportIT {
         .addRevokedKeys("another")
         .addRetiredRosters(RetiredRoster.newBuilder().setVersion(1).setTimeMs(Long.MAX_VALUE));
     assertThat(z02().getAllFields()).hasSameSizeAs(Site.getDescriptor().getFields());
-    verify(text()).forEach(result -> result.exits(0).says("8 records"));
+    verify(text()).forEach(result -> result.exits(0).says("9 records"));
   }
 
   @Test
@@ -246,7 +246,8 @@ class ExportIT {
   @Test
   void acceptAReturnOnlyAfterAnAbort() throws IOException {
     var back = follow(follow(seal(), ABORT, "z03", 2), RETURN, "z02", 3);
-    var _ = follow(follow(back, REASSIGN, "z02", 4), RETIRE, "z02", 4);
+    var paused = follow(follow(back, REASSIGN, "z02", 4), REASSIGN, "z02", 5);
+    var _ = follow(paused, RETIRE, "z02", 5);
     verify(text()).forEach(result -> result.exits(0));
 
     var _ = follow(follow(seal(), ADMIT, "z03", 3), RETURN, "z02", 4);
@@ -302,7 +303,7 @@ class ExportIT {
   @Test
   void rejectAMissingEnd() throws IOException {
     records.removeLast();
-    rejected(7, "missing");
+    rejected(8, "missing");
   }
 
   @Test

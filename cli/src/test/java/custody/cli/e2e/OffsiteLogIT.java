@@ -8,7 +8,6 @@ import com.google.protobuf.ByteString;
 import custody.api.ListPaymentsRequest;
 import custody.api.Payment;
 import custody.api.PaymentIds;
-import custody.api.RecordType;
 import custody.api.Request;
 import custody.cli.local.PaymentCheck;
 import custody.client.CustodyClient;
@@ -90,13 +89,13 @@ class OffsiteLogIT {
       cluster.run("payments", "--timeout=5s").exits(3).says("not in the off-site log");
       eventually(() -> {
         cluster.run("job", "retire", "ending", "--timeout=2s").exits(3);
-        assertThat(await(client.sink().heads(List.of("ending"))).getFirst().getHead().getType())
-            .isEqualTo(RecordType.RETIRE);
+        assertThat(await(client.sink().heads(List.of("ending"))).getFirst().getPaused()).isTrue();
       });
       cluster.run("job", "retire", "ending", "--timeout=2s").exits(3);
 
       cluster.ok("ledger", "init-offsite", offsite);
       eventually(() -> cluster.ok("status", "sink").says("backup of"));
+      eventually(() -> cluster.ok("job", "show", "ending").says("retired"));
       cluster.ok("job", "retire", "ending").says("had already ended");
       processes.kill(processes.leader("sink"));
       awaitPayments(client);

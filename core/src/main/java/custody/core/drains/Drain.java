@@ -367,7 +367,7 @@ final class Drain implements Move.Listener {
         moves.follow(job.id(), job.epoch(), job.head().getPeer(), this);
       }
       case HELD -> {
-        if (!moves.isLeaving(job) && job.hasRoom()) {
+        if (!moves.isLeaving(job) && job.hasRoom() && !term.jobs().isRetiring(job.id())) {
           return dispatch(job, gapMs);
         }
         later.add(job);
@@ -498,6 +498,8 @@ final class Drain implements Move.Listener {
       return "the sink is not answering";
     } else if (moves.isLeaving(job)) {
       return "another move of it is waiting; abort that, or see its transfer";
+    } else if (term.jobs().isRetiring(job.id())) {
+      return "it is being retired; `custody job show` says what that waits for";
     }
     return destinations.whyNoneTakes(job);
   }

@@ -47,12 +47,15 @@ final class JobHandler {
   private final List<ReservationRequests> reservations;
   private final LeaderView leader;
   private final Arrivals arrivals;
+  private final Retirements retirements;
 
   /** By shard, so that a dead one holds up only its own jobs. */
   private final Allowance<Integer> creating =
       new Allowance<>(CREATING_BYTES, "jobs are being created");
 
-  JobHandler(Term term, SinkLinks sink, LeaderView leader, Arrivals arrivals) {
+  JobHandler(
+      Term term, SinkLinks sink, LeaderView leader, Arrivals arrivals, Retirements retirements) {
+    this.retirements = retirements;
     this.arrivals = arrivals;
     this.term = term;
     this.sink = sink;
@@ -306,44 +309,69 @@ final class JobHandler {
     if (term.proposals().isBacklogged()) {
       throw Refused.overloaded("commands are waiting");
     }
+    retire(request, retire.build(), answer);
+  }
+
+  private void retire(RetireJobRequest request, RetireJob retire, Answer answer) {
+    ZoneJob job = term.state().jobs().find(request.getJob());
+    boolean already = job.standing() == JobRow.Standing.RETIRED;
+    Runnable again = () -> answer.attempt(() -> retire(request, retire, answer));
+    int recovery = sink.of(job.id()).recoveries();
+    Runnable onLogged =
+        () -> {
+          if (isYetToRetire(term.state().jobs().find(job.id()))) {
+            again.run();
+          } else {
+            conclude(job.id(), already, recovery, answer);
+          }
+        };
     if (isForAnotherEpoch(request)) {
-      Reply.Builder no = retired(job, /* already= */ false);
+      Reply.Builder no = retired(job.id(), /* already= */ false);
+      no.getRetireJobBuilder().setMayBePaused(retirements.hasPaused(job.id(), request.getEpoch()));
       term.barriers().after(answer, () -> answer.send(no));
+    } else if (retirements.mustPause(job)) {
+      Runnable onOver =
+          () -> conclude(job.id(), already, sink.of(job.id()).recoveries(), afterPause(answer));
+      retirements.join(retire, new Retirements.Waiter(answer, again, onOver));
+    } else if (isYetToRetire(job)) {
+      term.proposals().submit(Command.newBuilder().setRetire(retire), _ -> onLogged.run());
     } else {
-      retire(retire.build(), answer);
+      // A command that is on its way may bring the job here. A Retire behind it would not pause it.
+      term.logged().after(onLogged);
     }
   }
 
-  /** A job that has ended has no later epoch to spare. */
+  private static boolean isYetToRetire(ZoneJob job) {
+    return job.canBeRetired() || (job.standing() == JobRow.Standing.STRANDED && job.hasStay());
+  }
+
+  /** A job that has ended has no later epoch to spare, nor has one that is about to. */
   private boolean isForAnotherEpoch(RetireJobRequest request) {
     var job = term.state().jobs().find(request.getJob());
     return request.getEpoch() != 0
         && !(job.canBeRetired() && job.epoch() == request.getEpoch())
+        && !term.jobs().isRetiring(job.id())
         && job.standing() != JobRow.Standing.RETIRED
         && job.standing() != JobRow.Standing.STRANDED;
   }
 
-  /** A later command of the entry may bring the job here, after the Retire has passed it over. */
-  private void retire(RetireJob retire, Answer answer) {
-    String job = retire.getJob();
-    boolean already = isRetired(term.state().jobs().get(job));
-    int recovery = sink.of(job).recoveries();
-    term.proposals()
-        .submit(
-            Command.newBuilder().setRetire(retire),
-            applied -> {
-              JobRow row = term.state().jobs().get(job);
-              if (applied.refusal() != null) {
-                answer.send(applied.refusal().reply());
-              } else if (row.getStanding() == JobRow.Standing.RETIRED) {
-                term.jobs().awaitEnd(job, _ -> confirmRetire(job, already, recovery, answer));
-              } else if (row.getStanding() == JobRow.Standing.HELD
-                  || (row.getStanding() == JobRow.Standing.STRANDED && row.hasStay())) {
-                retire(retire, answer);
-              } else {
-                answer.send(retired(job, already));
-              }
-            });
+  /** Even a Retire that the zone has written may be refused, while the pause before it stands. */
+  private static Answer afterPause(Answer answer) {
+    return answer.through(reply -> {
+      Reply.Builder told = reply.toBuilder();
+      if (reply.hasRetireJob()) {
+        told.getRetireJobBuilder().setMayBePaused(!reply.getRetireJob().getRetired());
+      }
+      answer.send(told);
+    });
+  }
+
+  private void conclude(String job, boolean already, int recovery, Answer answer) {
+    if (isRetired(term.state().jobs().get(job))) {
+      term.jobs().awaitEnd(job, _ -> confirmRetire(job, already, recovery, answer));
+    } else {
+      answer.send(retired(job, already));
+    }
   }
 
   /** S2. An earlier call's Retire may be from before a recovery, which may have lost it. */

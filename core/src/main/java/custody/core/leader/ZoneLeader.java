@@ -87,6 +87,7 @@ public final class ZoneLeader implements Leader {
   private final Recoveries recoveries;
   private final MoveRequests requests;
   private final JobHandler jobs;
+  private final Retirements retirements;
   private final SenderHandler senders;
   private final SendHandler sends;
   private final HistoryHandler histories;
@@ -148,6 +149,7 @@ public final class ZoneLeader implements Leader {
     peersRotations = new PeersRotations(term, neighbours);
     retiredCopies = new RetiredCopies(term);
     sends = new SendHandler(term, sink, workers);
+    retirements = new Retirements(term, sink);
     var zoneStatus =
         new ZoneStatus(
             term,
@@ -159,13 +161,14 @@ public final class ZoneLeader implements Leader {
             standbys.protection(),
             recoveries,
             sends,
+            retirements,
             this::withProgress);
     queries = new Queries(state, host, term.barriers(), zoneStatus);
     senders = new SenderHandler(term, sink);
     histories = new HistoryHandler(term, sink);
     jobQueries = new QueryHandler(term, sink, workers);
     peerCalls = new PeerCallHandler(term, sink, restores, queries, arrivals, aheadIntake, standbys);
-    jobs = new JobHandler(term, sink, zoneStatus, arrivals);
+    jobs = new JobHandler(term, sink, zoneStatus, arrivals, retirements);
     drains = new DrainHandler(term, moves, queries, evictor, writeOffs::hasEndedDispute);
     governance = new GovernanceHandler(term, queries, arrivals, drains, sink, restores);
     governance.found(
@@ -541,6 +544,7 @@ public final class ZoneLeader implements Leader {
       advancers.forEach(Advancer::tick);
       workers.tick();
       jobQueries.tick();
+      retirements.tick();
       moves.tick();
       drains.tick();
       evictor.tick();

@@ -50,6 +50,7 @@ record ZoneStatus(
     ProtectionView protection,
     Recoveries recoveries,
     SendHandler sends,
+    Retirements retirements,
     UnaryOperator<DrainInfo> addProgress)
     implements LeaderView {
   @Override
@@ -78,8 +79,7 @@ record ZoneStatus(
     }
     return (switch (row.getStanding()) {
           case HELD ->
-              workers
-                  .describe(row, info, ownSite)
+              withRetirement(workers.describe(row, info, ownSite))
                   .setArriving(new Outcomes(term).isArriving(logged));
           case SEALED -> info.setStatus(Status.SEALED).setDestination(head.getPeer());
           case DEPARTED ->
@@ -106,6 +106,14 @@ record ZoneStatus(
           case STRANGER, UNRECOGNIZED -> info.setStatus(Status.DEPARTED).clearEpoch();
         })
         .build();
+  }
+
+  private JobInfo.Builder withRetirement(JobInfo.Builder held) {
+    String retiring = retirements.describe(held.getJob());
+    return retiring.isEmpty()
+        ? held
+        : held.setProblem(
+            held.getProblem().isEmpty() ? retiring : held.getProblem() + "; " + retiring);
   }
 
   @Override

@@ -72,7 +72,9 @@ public record ChangeHandler(Term term, SinkLinks sink) {
     if (!change.getChange().equals(Pauses.change(/* paused= */ false))) {
       term.state().routing().checkEveryZoneHas(feature, what);
     }
-    if (term.proposals().isBacklogged()) {
+    if (term.jobs().isRetiring(id)) {
+      throw Refused.notNow(id + " is being retired");
+    } else if (term.proposals().isBacklogged()) {
       throw Refused.overloaded("commands are waiting");
     }
     Consumer<Boolean> onDone = done -> answer.send(reply.apply(done));

@@ -132,6 +132,8 @@ final class Waiting {
   private @Nullable String awaitedToPay(ZoneJob job) {
     if (!job.hasRoom() && !Confirmations.hasRoom(term.jobs().row(job))) {
       return "the sink, which has not confirmed the job's last records";
+    } else if (term.jobs().isRetiring(job.id())) {
+      return "the sink, since the job is being retired";
     }
     String notYet = all.destinations().whyNotYet(job.head(), route.zone());
     return notYet == null ? null : route.zone() + " to be able to pay: " + notYet;

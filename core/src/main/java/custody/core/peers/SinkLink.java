@@ -219,6 +219,11 @@ public final class SinkLink {
     return Marks.recovery(mark());
   }
 
+  /** S7: whether the shard has the zone's steps and records, if it was recovered. */
+  public boolean hasAnsweredRecovery() {
+    return recovery == null ? recoveries() == 0 : recovery.hasBroughtRecords();
+  }
+
   /**
    * Runs {@code onShipped} once all that the shard has confirmed so far would survive its loss.
    *

@@ -268,7 +268,10 @@ public final class SinkState {
   public Reply.Builder read(Request request) {
     var reply = Reply.newBuilder();
     return switch (request.getCallCase()) {
-      case GET_HEADS -> reply.setGetHeads(Listings.heads(ledger, trust, request.getGetHeads()));
+      case GET_HEADS ->
+          reply.setGetHeads(
+              Listings.heads(ledger, trust, request.getGetHeads())
+                  .addAllUnreplayed(inDoubt.unreplayed(request.getGetHeads())));
       case LIST_PAYMENTS ->
           reply.setListPayments(Listings.payments(ledger, request.getListPayments()));
       case GET_SITES -> trust.answer(request.getGetSites());

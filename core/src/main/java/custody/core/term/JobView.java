@@ -9,8 +9,10 @@ import custody.core.zone.ZoneJob;
 import custody.core.zone.ZoneJobs;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
@@ -24,6 +26,7 @@ public final class JobView {
   private final ConfirmationWatch confirmations;
   private final JobNotes.Column<Taken> unlogged;
   private final Map<String, List<BooleanSupplier>> watches = new HashMap<>();
+  private final Set<String> retiring = new HashSet<>();
 
   JobView(ZoneJobs jobs, JobNotes notes, LongSupplier clock) {
     this.jobs = jobs;
@@ -88,6 +91,15 @@ public final class JobView {
     if (unlogged.get(taken.job()) == taken) {
       unlogged.set(taken.job(), null);
     }
+  }
+
+  /** S10: whether the zone has begun to retire the job. It is then neither moved nor changed. */
+  public boolean isRetiring(String job) {
+    return !retiring.isEmpty() && retiring.contains(job);
+  }
+
+  public void setRetiring(String job, boolean isSo) {
+    var _ = isSo ? retiring.add(job) : retiring.remove(job);
   }
 
   /** Runs the check now, and after each change to the job, until it returns true. */

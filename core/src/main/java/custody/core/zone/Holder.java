@@ -187,6 +187,9 @@ record Holder(ZoneState zone, RecordWriter recordWriter) {
     var reassign = ending(job, RecordType.REASSIGN, command.getRequestedBy(), command.getReason());
     recordWriter.open(
         job, end(job, reassign.setLabels(command.getChange())), job.stay(), job.worker);
+    if (command.hasThenRetire()) {
+      zone.retireWishes().put(job, command.getThenRetire());
+    }
     return new long[] {leaf};
   }
 
@@ -204,6 +207,9 @@ record Holder(ZoneState zone, RecordWriter recordWriter) {
       job.setHead(end(job, RecordType.RETIRE, command.getRequestedBy(), command.getReason()));
       job.standing = Standing.RETIRED;
       job.worker = "";
+      if (zone.format().has(Feature.RETIRE_WISHES)) {
+        zone.retireWishes().remove(job.id);
+      }
     } else if (job.standing != Standing.STRANDED || !job.hasStay()) {
       return;
     }

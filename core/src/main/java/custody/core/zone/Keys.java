@@ -111,6 +111,9 @@ final class Keys {
 
   static final char QUARANTINED = 'Q';
 
+  /** By job: RetireWish. */
+  static final char RETIRE_WISHES = 'R';
+
   /** The tables that hold states, or the salts with which a small state could be guessed. */
   static final List<Character> WITH_SECRETS =
       List.of(ACTIVE_JOBS, JOB_COPIES, STATES, STATE_PAGES, PIECES);

@@ -210,6 +210,10 @@ public final class ZoneState {
     return restoration;
   }
 
+  public RetireWishes retireWishes() {
+    return new RetireWishes(store);
+  }
+
   public Sizes sizes() {
     return new Sizes(store);
   }
@@ -281,6 +285,7 @@ public final class ZoneState {
         return new Applied(null, holder.change(command.getChange()));
       }
       case RETIRE -> holder.retire(command.getRetire());
+      case DROP_RETIRE_WISH -> retireWishes().remove(command.getDropRetireWish());
       case SET_CODE -> workers.setCode(command.getSetCode(), format());
       case JOIN_WORKER -> workers.join(command.getJoinWorker(), format());
       case QUARANTINE -> workers.quarantine(command.getQuarantine(), usesFormat4());

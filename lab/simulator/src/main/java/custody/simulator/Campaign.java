@@ -2,10 +2,7 @@ package custody.simulator;
 
 import java.util.EnumMap;
 import java.util.EnumSet;
-import java.util.HashSet;
-import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicLong;
@@ -26,7 +23,6 @@ public final class Campaign {
   private final AtomicLong nextSeed;
   private final long endSeed;
   private final Map<Rarity, Long> reached = new EnumMap<>(Rarity.class);
-  private final Set<Long> skipped = new HashSet<>();
   private long seeds;
   private long records;
   private long simulatedMs;
@@ -36,11 +32,6 @@ public final class Campaign {
     nextSeed = new AtomicLong(firstSeed);
     endSeed = Math.addExact(firstSeed, count);
     EnumSet.allOf(Rarity.class).forEach(rarity -> reached.put(rarity, 0L));
-  }
-
-  Campaign without(List<Long> others) {
-    skipped.addAll(others);
-    return this;
   }
 
   /** Starts no new seed once {@code goOn} is false. */
@@ -65,9 +56,7 @@ public final class Campaign {
       if (seed >= endSeed) {
         return;
       }
-      if (!skipped.contains(seed)) {
-        add(Simulation.run(seed, null));
-      }
+      add(Simulation.run(seed, null));
     }
   }
 

@@ -64,9 +64,6 @@ class OldFormatSimulationTest {
       long first, int count, Format format, Consumer<SimulatedSite<?>> lastCheck) {
     long replayed = Long.getLong("old.replay", 0);
     for (long seed = first; seed < first + count; seed++) {
-      if (seed == FailingSeedsTest.OPEN_AT_FORMAT_7) {
-        continue;
-      }
       Simulation.Result result =
           Simulation.run(seed, format, seed == replayed ? System.out::println : null, lastCheck);
       if (result.violation() != null) {

@@ -10,16 +10,14 @@ class SimulationTest {
   @Test
   void fixedSeedsKeepEveryPromiseAndReachEveryRareSituation() {
     Campaign.Tally tally =
-        new Campaign(1, 500)
-            .without(FailingSeedsTest.OPEN)
-            .run(Runtime.getRuntime().availableProcessors(), () -> true);
+        new Campaign(1, 500).run(Runtime.getRuntime().availableProcessors(), () -> true);
 
     Simulation.Result failure = tally.failure();
     if (failure != null) {
       throw new AssertionError(
           "replay it with: custody simulate --replay " + failure.seed(), failure.violation());
     }
-    assertThat(tally.seeds()).isEqualTo(500 - FailingSeedsTest.OPEN.size());
+    assertThat(tally.seeds()).isEqualTo(500);
     assertThat(tally.reached())
         .allSatisfy(
             (rarity, seeds) -> assertThat(seeds).as("seeds that reach %s", rarity).isPositive());

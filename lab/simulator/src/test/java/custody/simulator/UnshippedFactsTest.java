@@ -184,9 +184,10 @@ final class UnshippedFactsTest extends Script {
     z1.operator.create(LOAN, "eu", 3_600_000, PayingJob.FOR_EVER).await();
     z1.operator.setStandbys(0, "z2").await();
     seconds(10);
+    Call retirement = z1.operator.retire(LOAN);
+    until(() -> z1.view().hasRetired(LOAN));
     offsite.fail(100);
     Call pause = z1.operator.live().setPaused(JOB, true);
-    Call retirement = z1.operator.retire(LOAN);
     until(() -> row(JOB).getPaused() && row(LOAN).getHead().getType() == RecordType.RETIRE);
     seconds(2);
     List.of(SINK, "z2", "z3").forEach(site -> network.cut("z1", site));

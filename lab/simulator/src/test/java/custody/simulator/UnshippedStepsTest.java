@@ -1,13 +1,11 @@
 package custody.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatCode;
 
 import custody.api.DrainPlan;
 import custody.api.JobReport;
 import custody.api.Request;
 import custody.api.WorkerReport;
-import custody.knownbug.KnownBug;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
@@ -96,16 +94,34 @@ final class UnshippedStepsTest extends Script {
     assertThat(z2.view().storedStep("slow")).isOne();
   }
 
-  @Test
-  @KnownBug(value = "retired-jobs-steps-in-doubt-stay-unknown", failsWith = "amounts are unknown")
-  void anOperatorsRetireKeepsTheAmountsOfStepsThatAreNotShipped() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aJobThatIsBeingRetiredReplaysItsStepsFirst(boolean hasBasicWorkers) {
+    useBasicWorkersIf(hasBasicWorkers);
     loseTheStorageFor(5);
-
-    Call retire = z1.operator.retire(JOB);
+    z1.operator.retire(JOB);
     seconds(3);
-    retire.giveUp();
 
-    assertThatCode(this::recoverAndCheckAmounts).doesNotThrowAnyException();
+    recoverAndCheckAmounts();
+
+    assertThat(z1.view().hasRetired(JOB)).isTrue();
+  }
+
+  @Test
+  void aJobThatSleepsReplaysAgainIfASecondRecoveryLosesItsReplay() {
+    offsite.fail(100);
+    z1.operator.create("slow", "eu", 3_600_000, PayingJob.FOR_EVER).await();
+    seconds(3);
+    Network.Tap writes =
+        network.hold(it -> it.body() instanceof Request request && request.hasWrite());
+    recovery.run();
+    offsite.heal();
+    seconds(10);
+    offsite.fail(100);
+    writes.deliver();
+    seconds(10);
+
+    recoverAndCheckAmounts();
   }
 
   /** They send no position with a state, and take no part in a recovery. */

@@ -92,7 +92,6 @@ public final class RecoveryHandler {
       reports.put(caller.site(), news.build());
     }
     var reply = ReportStepsReply.newBuilder();
-    long recovered = recovery.describe().getPayments();
     state.ledger().expect(report.getStepsList().stream().map(KnownStep::getJob).toList());
     for (KnownStep known : report.getStepsList()) {
       if (state.inDoubt().isLost(known)) {
@@ -100,8 +99,7 @@ public final class RecoveryHandler {
         reply.addToReplay(known.getJob());
       } else if (state.inDoubt().givesDueTimeOfImported(caller.site(), known)) {
         news.addSteps(known);
-      } else if (state.ledger().find(known.getJob()).lastSequence() > recovered
-          && state.inDoubt().lacksEffects(known.getJob(), known.getStep())) {
+      } else if (state.inDoubt().lacksEffects(known.getJob(), known.getStep())) {
         reply.addToReplay(known.getJob());
       }
     }

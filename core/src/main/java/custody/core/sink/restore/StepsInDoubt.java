@@ -3,6 +3,7 @@ package custody.core.sink.restore;
 import com.google.protobuf.ByteString;
 import custody.api.ConfirmedStep;
 import custody.api.Decision;
+import custody.api.GetHeadsRequest;
 import custody.api.JobVersions;
 import custody.api.KnownStep;
 import custody.api.ListInDoubtReply;
@@ -36,6 +37,8 @@ import custody.core.sink.ledger.Tables;
 import custody.core.sink.reads.TablePage;
 import custody.core.sink.restore.ConfirmedEffects.Verdict;
 import custody.core.sink.time.Offset;
+import java.util.ArrayList;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -65,6 +68,7 @@ public final class StepsInDoubt {
   private final Recovery recovery;
   private final SinkInfo.Builder totals;
   private final ConfirmedEffects confirmed;
+  private long lastReplayAt;
 
   public StepsInDoubt(Ledger ledger, KnownSites trust, Recovery recovery, SinkInfo.Builder totals) {
     this.ledger = ledger;
@@ -335,6 +339,30 @@ public final class StepsInDoubt {
     return doubted != null && doubted.getStateHash().isEmpty();
   }
 
+  /** See {@code HeadsReply.unreplayed}. No replay can help a job that may have lost an input. */
+  public List<String> unreplayed(GetHeadsRequest request) {
+    return request.getJobsList().stream()
+        .filter(request::containsUnreplayedAfter)
+        .filter(job -> hasUnreplayedAfter(job, request.getUnreplayedAfterOrThrow(job)))
+        .filter(job -> !ledger.find(job).isLive() && !mayHaveLostShippedInputs(ledger.find(job)))
+        .toList();
+  }
+
+  private boolean hasUnreplayedAfter(String job, long step) {
+    var found = new ArrayList<Payment>();
+    store.scan(
+        Key.of(TABLE, job),
+        Key.of(TABLE, job, step + 1),
+        Payment.parser(),
+        (_, doubted) -> {
+          if (doubted.getStateHash().isEmpty() && !doubted.hasResolution()) {
+            found.add(doubted);
+          }
+          return found.isEmpty();
+        });
+    return !found.isEmpty();
+  }
+
   /** Takes a write that repeats a step of the ledger. */
   public void onRepeated(Write write) {
     Payment doubted = find(write.getJob(), write.getStep());
@@ -346,6 +374,7 @@ public final class StepsInDoubt {
     } else if (ledger.has(Feature.PROVEN_REPLAYS)) {
       ledger.onDecided();
     }
+    lastReplayAt = ledger.history().position() + 1;
     if (write.getEffectsCount() == 0 && !doubted.hasResolution()) {
       totals.setOpenInDoubt(totals.getOpenInDoubt() - 1);
     }
@@ -355,6 +384,13 @@ public final class StepsInDoubt {
             .addAllEffects(write.getEffectsList())
             .setStateHash(write.getStateHash())
             .build());
+  }
+
+  /**
+   * The position of the last replay that this process applied. Format 7 counts it as no decision.
+   */
+  public long lastReplayAt() {
+    return lastReplayAt;
   }
 
   /** D4. Returns why not, or empty. */

@@ -176,10 +176,15 @@ public final class Shipper implements OutsideCopy {
   public Shipping progress() {
     return Shipping.newBuilder()
         .setRecovery(shard.recovery().number())
-        .setDecided(history.lastDecided())
+        .setDecided(lastToKeep())
         .setWithoutLog(!outbox.hasLog())
-        .setShipped(outbox.hasLog() ? shipped.getPosition() : history.lastDecided())
+        .setShipped(outbox.hasLog() ? shipped.getPosition() : lastToKeep())
         .build();
+  }
+
+  /** S10: a zone erases a retired job's state once the log has the replays of its steps too. */
+  private long lastToKeep() {
+    return Math.max(history.lastDecided(), shard.inDoubt().lastReplayAt());
   }
 
   /** The number of the last record that a recovery cannot lose. */
@@ -407,7 +412,7 @@ public final class Shipper implements OutsideCopy {
   private long dueAfter(OffsiteEnd log) {
     // No mark covers a change of a site's keys, replicas or standbys, but a recovery needs it.
     long ofSites = Math.min(shard.ledger().siteChanges().last(), history.position());
-    long due = Longs.max(log.getPosition(), wanted, ofSites, history.lastDecided());
+    long due = Longs.max(log.getPosition(), wanted, ofSites, lastToKeep());
     return history.position() - due > FILE_ENTRIES ? history.position() : due;
   }
 
