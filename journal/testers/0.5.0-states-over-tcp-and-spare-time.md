@@ -16,8 +16,8 @@ A model tested a88c5826 for half an hour, on four cores of an overloaded machine
 
 ## Spare time that comes late
 
-Seeds run each slice of spare work at once, and encrypt at once, so they never see either run late. [A patch](../patches/late-spare-time.patch) delays both by up to 1.2 s. About 480 seeds with it found no fault in the product.
-It is not applied, since it changes what every seed plays, and planted bugs rest on fixed seeds. It should be.
+Seeds run each slice of spare work at once, and encrypt at once, so they never see either run late. A patch delays both by up to 1.2 s. About 480 seeds with it found no fault in the product.
+It was left out of 0.5.0, since it changes what every seed plays, and planted bugs rest on fixed seeds. From 0.6.0 on, a fifth of the seeds have it, as `LateWork`.
 
 With it, seed 880077 showed a fault in the simulator's `Books`. When a recovery lost a job's whole chain and the chain came back, they took the job's latest version for its first, and called a right payment wrong. That is fixed, and has no test of its own.
 

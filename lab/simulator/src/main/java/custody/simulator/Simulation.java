@@ -88,6 +88,7 @@ public final class Simulation {
     if (!first.equals(Format.NEWEST)) {
       world.sites().forEach(site -> world.startingFormats.put(site.name, first));
     }
+    world.runsSpareWorkLate = shape.percent(20);
   }
 
   /** Runs a seed, and tells the printer each thing that happens, if there is one. */

@@ -26,6 +26,7 @@ abstract class Term implements Host {
   private final Queue<Entry> uncommitted = new ArrayDeque<>();
   private final Timeline.Lane commits;
   private final Loop loop;
+  private final LateWork lateWork;
   private long monotonicSkewMs;
   private long wallSkewMs;
   private @Nullable Queue<Runnable> spareWork;
@@ -41,6 +42,7 @@ abstract class Term implements Host {
     this.number = number;
     this.commits = world.time.new Lane();
     this.loop = new Loop(world.time, this::endTurn);
+    this.lateWork = new LateWork(world, loop);
     this.monotonicSkewMs = world.dice.between(-1_000_000_000, 1_000_000_000);
   }
 
@@ -129,10 +131,21 @@ abstract class Term implements Host {
 
   @Override
   public void inSpareTime(Runnable slice) {
-    if (spareWork == null) {
-      slice.run();
-    } else {
+    if (spareWork != null) {
       spareWork.add(slice);
+    } else if (world.runsSpareWorkLate) {
+      lateWork.inSpareTime(slice);
+    } else {
+      slice.run();
+    }
+  }
+
+  @Override
+  public void encryptAside(Supplier<Runnable> work) {
+    if (world.runsSpareWorkLate) {
+      lateWork.encryptAside(work);
+    } else {
+      aside(work);
     }
   }
 

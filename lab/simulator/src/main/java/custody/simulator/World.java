@@ -64,6 +64,9 @@ final class World {
   private final Map<String, SimulatedZone> zones = new TreeMap<>();
 
   /** The zones are z1, z2 and so on. */
+  /** See {@link LateWork}. */
+  boolean runsSpareWorkLate;
+
   World(long seed, int zoneCount, Shards shards, int tickMs, @Nullable Consumer<String> printer) {
     this.tickMs = tickMs;
     dice = new Dice(seed);
