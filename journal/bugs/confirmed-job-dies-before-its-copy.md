@@ -9,8 +9,8 @@
 **Fix for creates.** A zone that names standbys answers once the copy is stored, unless the caller opts out. Such a job is copied at once, and not with the next batch, which could be 500 ms later.
 The zone answers `unprotected` as soon as no standby can take the copy, or after 10 s. Waiting for two minutes, as `wait_for_copy` does, would have made every create time out while a standby is down.
 
-**Fix for moves.** From format 8 such a sender [lends the state](../lent-states.md) for 40 s.
+**Fix for moves.** From format 8 such a sender [lends the state](../lent-states.md).
 
 **Tests.** `StandbyCopiesTest.byDefaultACreateWaits…` and `LentStateTest`. Each fails without its fix.
 
-**Cost.** A create takes a round trip to the standby, one from there to the sink, and two commits more. A sender without standbys writes and erases one more row for each job that it sends to a zone with standbys. The state leaves its disks 40 s later.
+**Cost.** A create takes a round trip to the standby, one from there to the sink, and two commits more. A sender without standbys writes and erases one more row for each job that it sends to a zone with standbys. The state leaves its disks a few seconds later, or 75 s at most.

@@ -313,7 +313,7 @@ public final class MoveRequests {
     } else if (call.move != null) {
       return call.move.run().route.waiting().reason(call.move.job);
     } else if (term.pool().overdueArrivals().holdUp(call.identity.job(), call.deadlineMs)) {
-      return "the job to pay an overdue step";
+      return "the job to pay an overdue step, or to store its state";
     }
     return call.refreshing
         ? call.identity.to() + " to say whether it still refuses the job"

@@ -314,6 +314,7 @@ final class Repairs {
       return;
     }
     CopyRow copy = zone.copies().find(job.id());
+    String keeper = shard.missing().keeperOfUnchecked(job.id());
     if (copy != null && ForeignCopies.eraseIfForeign(shard.term(), copy, atSink)) {
       findings.unsettled.add(job.id());
     } else if (copy != null) {
@@ -321,6 +322,14 @@ final class Repairs {
       repair(job).setResumeOn(shard.term().pool().choose(job.id(), job.kind(), bytes));
     } else if (!zone.restoration().recovery().getSearching()) {
       withoutState.add(job.id());
+    } else if (keeper != null && shard.missing().unsureZones(job.id()).isEmpty()) {
+      // A lost job is fetched again after the search, by when the operator can name a standby.
+      shard
+          .term()
+          .host()
+          .note(
+              "%s has a state of %s whose hash the sink has lost. To trust it, name it a standby"
+                  .formatted(keeper, job.id()));
     } else if (!shard.missing().isNowhere(job.id())) {
       withoutState.add(job.id());
       findings.unsettled.add(job.id());

@@ -24,11 +24,13 @@ import custody.core.Refused;
 import custody.core.peers.Neighbours;
 import custody.core.peers.SinkLink;
 import custody.core.peers.SinkLinks;
+import custody.core.rows.CopyRow;
 import custody.core.rows.Episode;
 import custody.core.term.Term;
 import custody.core.zone.ZoneState;
 import custody.lineage.HashedRecord;
 import custody.lineage.LineageException;
+import custody.lineage.SaltTags;
 import custody.lineage.StandbyNote;
 import custody.lineage.Succession;
 import java.util.ArrayDeque;
@@ -48,7 +50,8 @@ import java.util.stream.Stream;
 /**
  * T13: gets the states of jobs that this zone may take over and has no copy of. It asks every zone,
  * and believes only a state whose hash is at the sink, or in this zone's own Create. A first state
- * from before format 7 may be in neither, and then the job's replay checks it.
+ * from before format 7 may be in neither, and then the job's replay checks it. If a recovery of the
+ * sink has lost the hash, it believes only a standby of the job's holder.
  */
 final class Fetcher {
   private static final int JOBS_PER_CALL = 128;
@@ -58,13 +61,19 @@ final class Fetcher {
   /** The Create and the last two. */
   private static final int FIRST_RECORDS = 3;
 
-  /** {@code unsure} gathers the zones that may have a state which did not come. */
-  private record Call(String zone, List<String> jobs, Set<String> unsure, Runnable then) {}
+  /** Why some jobs' states may not have come, though a zone has them. */
+  record Doubts(Set<String> unsureZones, Map<String, String> uncheckedKeeperByJob) {
+    Doubts(Collection<String> unsureZones) {
+      this(new TreeSet<>(unsureZones), new HashMap<>());
+    }
+  }
+
+  private record Call(
+      String zone, List<String> jobs, boolean isOffered, Doubts doubts, Runnable then) {}
 
   /** Hears that every zone has been asked for the states of some jobs. */
   interface Listener {
-    /** Any of the {@code unsure} zones may have a state that did not come. */
-    void onEnded(List<String> stillMissing, Set<String> unsure);
+    void onEnded(List<String> stillMissing, Doubts doubts);
   }
 
   private final Term term;
@@ -72,7 +81,9 @@ final class Fetcher {
   private final SinkLinks sink;
   private final Questions questions;
   private final CopyLog log;
+  private final NewestNotes notes;
   private final Set<String> wanted = new HashSet<>();
+  private final Set<String> offers = new HashSet<>();
   private final Queue<Call> waiting = new ArrayDeque<>();
   private int open;
 
@@ -82,6 +93,7 @@ final class Fetcher {
     this.sink = sink;
     this.questions = questions;
     this.log = log;
+    this.notes = new NewestNotes(term);
   }
 
   /** The listener hears nothing of a job that is being fetched already, or must wait. */
@@ -100,23 +112,36 @@ final class Fetcher {
         zones.add(zone);
       }
     }
-    var added = new ArrayList<String>();
-    for (String job : jobs) {
-      if (wanted.size() < MAX_WANTED && wanted.add(job)) {
-        added.add(job);
-      }
-    }
-    for (List<String> some : Lists.partition(added, JOBS_PER_CALL)) {
-      var unsure = new TreeSet<>(silent);
+    for (List<String> some : Lists.partition(claim(jobs, wanted), JOBS_PER_CALL)) {
+      var doubts = new Doubts(silent);
       var unanswered =
           new Countdown(
               zones.size(),
               () -> {
                 some.forEach(wanted::remove);
-                listener.onEnded(withoutCopy(some), unsure);
+                listener.onEnded(lacking(some, /* isOffered= */ false), doubts);
               });
-      zones.forEach(zone -> waiting.add(new Call(zone, some, unsure, unanswered)));
+      zones.forEach(zone -> waiting.add(new Call(zone, some, false, doubts, unanswered)));
     }
+  }
+
+  /** Fetches lent states from their sender, which repeats its offer until it erases them. */
+  void takeOffer(String sender, List<String> jobs) {
+    for (List<String> some : Lists.partition(claim(jobs, offers), JOBS_PER_CALL)) {
+      Runnable release = () -> some.forEach(offers::remove);
+      waiting.add(new Call(sender, some, true, new Doubts(List.of()), release));
+    }
+  }
+
+  /** Adds the jobs that are new and fit, and returns those. */
+  private static List<String> claim(List<String> jobs, Set<String> underWay) {
+    var added = new ArrayList<String>();
+    for (String job : jobs) {
+      if (underWay.size() < MAX_WANTED && underWay.add(job)) {
+        added.add(job);
+      }
+    }
+    return added;
   }
 
   void tick() {
@@ -125,37 +150,42 @@ final class Fetcher {
     }
   }
 
-  private List<String> withoutCopy(Collection<String> jobs) {
-    return jobs.stream().filter(job -> term.state().copies().find(job) == null).toList();
+  /** A state that this zone has itself lent serves a takeover now, but will soon be erased. */
+  private List<String> lacking(Collection<String> jobs, boolean isOffered) {
+    return jobs.stream()
+        .filter(job -> {
+          CopyRow copy = term.state().copies().find(job);
+          return copy == null || (isOffered && !copy.getLentTo().isEmpty());
+        })
+        .toList();
   }
 
   private void ask(Call call) {
-    List<String> jobs = withoutCopy(call.jobs());
+    List<String> jobs = lacking(call.jobs(), call.isOffered());
     if (jobs.isEmpty()) {
       call.then().run();
       return;
     }
     open++;
-    Runnable doubt = () -> call.unsure().add(call.zone());
     questions.askForStates(
         call.zone(),
         jobs,
         answer -> {
           if (!answer.getHasNoOther() || answer.getLeft() >= jobs.size()) {
-            doubt.run();
+            call.doubts().unsureZones().add(call.zone());
           }
-          check(call.zone(), jobs, answer, doubt, () -> goOn(call, jobs, answer.getLeft()));
+          check(call.zone(), jobs, answer, call.doubts(), () -> goOn(call, jobs, answer.getLeft()));
         },
-        late -> check(call.zone(), jobs, late, () -> {}, () -> {}));
+        late -> check(call.zone(), jobs, late, new Doubts(List.of()), () -> {}));
   }
 
   private void check(
-      String giver, List<String> asked, CopyAnswer answer, Runnable doubt, Runnable then) {
+      String giver, List<String> asked, CopyAnswer answer, Doubts doubts, Runnable then) {
     var offered = new LinkedHashMap<String, JobCopy>();
     answer.getFetchedList().forEach(copy -> offered.put(copy.getJob(), copy));
     offered.keySet().retainAll(asked);
     Set<String> holders = namingAsStandby(giver, answer.getStandbyNotesList());
-    new Check(giver, holders, offered, doubt, then).askLedger();
+    new Check(giver, holders, offered, doubts, then).askLedger();
   }
 
   /** The zones whose root keys have signed one of the notes, if it names this standby. */
@@ -178,7 +208,7 @@ final class Fetcher {
     open--;
     if (left > 0 && left < asked.size()) {
       List<String> rest = asked.subList(asked.size() - left, asked.size());
-      waiting.add(new Call(call.zone(), rest, call.unsure(), call.then()));
+      waiting.add(new Call(call.zone(), rest, call.isOffered(), call.doubts(), call.then()));
     } else {
       call.then().run();
     }
@@ -195,7 +225,7 @@ final class Fetcher {
     final Set<String> heldByGiver = new HashSet<>();
 
     final Map<String, JobCopy> offered;
-    final Runnable onUnanswered;
+    final Doubts doubts;
     final Runnable then;
     final Map<String, SinkJob> heads = new HashMap<>();
     final Map<String, Long> recordsRead = new HashMap<>();
@@ -207,13 +237,17 @@ final class Fetcher {
         String giver,
         Set<String> trustingHolders,
         Map<String, JobCopy> offered,
-        Runnable onUnanswered,
+        Doubts doubts,
         Runnable then) {
       this.giver = giver;
       this.trustingHolders = trustingHolders;
       this.offered = offered;
-      this.onUnanswered = onUnanswered;
+      this.doubts = doubts;
       this.then = then;
+    }
+
+    private void onUnanswered() {
+      doubts.unsureZones().add(giver);
     }
 
     void askLedger() {
@@ -235,7 +269,7 @@ final class Fetcher {
 
     private void onLedger(Reply reply) {
       if (!reply.hasGetHeads()) {
-        onUnanswered.run();
+        onUnanswered();
       }
       reply.getGetHeads().getJobsList().forEach(job -> heads.put(job.getJob(), job));
       reply.getGetHeads().getStateHashesMap().forEach((job, hash) -> note(job, stepOf(job), hash));
@@ -289,7 +323,7 @@ final class Fetcher {
     private void onRecords(Request.Builder question, Reply reply) {
       List<WantedRecord> wanted = question.getGetTakenRecords().getRecordsList();
       if (!reply.hasGetTakenRecords()) {
-        onUnanswered.run();
+        onUnanswered();
         wanted.forEach(it -> heads.remove(it.getJob()));
         return;
       }
@@ -344,18 +378,40 @@ final class Fetcher {
               || heldByGiver.contains(job.getJob()));
     }
 
+    /** S8: whether a recovery of the sink may have lost the only hash that could check it. */
+    private boolean isInDoubt(JobCopy copy, SinkJob job) {
+      return copy.getStep() > 0
+          && !hashes.containsKey(job.getJob())
+          && sink.of(job.getJob()).recoveries() > 0
+          && !SaltTags.isOfAnotherJob(copy.getSalt(), job);
+    }
+
+    /**
+     * No replay may ever check such a state, so its giver chooses what the job pays. A standby may
+     * do that anyway, by taking the job over.
+     */
+    private boolean isStandbyOfHolder(SinkJob job) {
+      return notes.isStandby(giver, Succession.holder(job.getHead()), sink.of(job.getJob()));
+    }
+
     /** It keeps nothing that the hash does not cover, but for a due time that the sink has lost. */
     private void store() {
       var checked = new ArrayList<CopyLog.Checked>();
       for (JobCopy copy : offered.values()) {
         SinkJob job = heads.get(copy.getJob());
-        if (job != null && (isKnown(copy) || isFirstState(copy, job))) {
+        if (job == null) {
+          continue;
+        }
+        boolean isInDoubt = isInDoubt(copy, job);
+        if (isKnown(copy) || isFirstState(copy, job) || (isInDoubt && isStandbyOfHolder(job))) {
           long dueMs =
               job.getDueMs() == 0 || copy.getStep() > job.getLastStep() ? copy.getDueMs() : 0;
           checked.add(
               new CopyLog.Checked(
                   copy.toBuilder().clearEpoch().setDueMs(dueMs).clearFootprintBytes().build(),
                   Giver.byHolder(job.getHead())));
+        } else if (isInDoubt) {
+          doubts.uncheckedKeeperByJob().put(job.getJob(), giver);
         }
       }
       if (checked.isEmpty()) {
@@ -367,7 +423,7 @@ final class Fetcher {
             stored -> {
               // This zone may be short of disk. The giver still has those states.
               if (stored.size() < checked.size()) {
-                onUnanswered.run();
+                onUnanswered();
               }
               then.run();
             });

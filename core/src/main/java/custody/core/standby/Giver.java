@@ -5,8 +5,6 @@ import custody.api.Head;
 import custody.api.JobCopy;
 import custody.api.RecordType;
 import custody.api.SinkJob;
-import custody.core.Lru;
-import custody.core.Refused;
 import custody.core.peers.Outbox;
 import custody.core.peers.SinkLink;
 import custody.core.peers.SinkLinks;
@@ -18,7 +16,6 @@ import custody.lineage.StandbyNote;
 import custody.lineage.Succession;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -26,11 +23,6 @@ import org.jspecify.annotations.Nullable;
 final class Giver {
   private static final int ANSWER_BYTES = 512 << 10;
   private static final int MAX_WAITING = 256;
-
-  private static final int NOTES_KEPT = 64;
-
-  /** What a shard gives as a holder's standby note. */
-  private record Shown(String holder, String note) {}
 
   /** Whether the asker may have a job's state. */
   private enum Leave {
@@ -42,13 +34,14 @@ final class Giver {
   private final Term term;
   private final SinkLinks sink;
   private final Questions questions;
-  private final Lru<Shown, Optional<StandbyNote>> shownNotes = new Lru<>(NOTES_KEPT);
+  private final NewestNotes notes;
   private int waiting;
 
   Giver(Term term, SinkLinks sink, Questions questions) {
     this.term = term;
     this.sink = sink;
     this.questions = questions;
+    this.notes = new NewestNotes(term);
   }
 
   /** The head, with the zone that holds the job, or last held it, in place of its writer. */
@@ -120,7 +113,7 @@ final class Giver {
       return head.getType() == RecordType.RETIRE ? Leave.REFUSED : Leave.GIVEN;
     }
     SinkLink shard = sink.of(job.getJob());
-    if (!isStandby(asker, holder, shard)) {
+    if (!notes.isStandby(asker, holder, shard)) {
       // The holder's absence brings its note, and the asker may have heard of that first.
       return shard.absenceOf(holder) == null ? Leave.UNKNOWN : Leave.REFUSED;
     }
@@ -130,26 +123,6 @@ final class Giver {
     }
     // A zone asks only for what its own rules allow, so its next advert will say so.
     return routing.objectionToLeaving(head, holder, asker) == null ? Leave.UNKNOWN : Leave.REFUSED;
-  }
-
-  /** T1: by the newest note that the holder signed, which a holder that is gone cannot bring. */
-  private boolean isStandby(String asker, String holder, SinkLink shard) {
-    StandbyNote heard = term.state().trust().standbyNote(holder);
-    StandbyNote shown =
-        shownNotes
-            .get(new Shown(holder, shard.standbyNoteOfAbsent(holder)), this::open)
-            .orElse(null);
-    StandbyNote newest =
-        shown != null && (heard == null || shown.version() > heard.version()) ? shown : heard;
-    return newest != null && newest.standbys().contains(asker);
-  }
-
-  private Optional<StandbyNote> open(Shown shown) {
-    try {
-      return Optional.of(term.state().trust().openStandbyNote(shown.holder(), shown.note()));
-    } catch (Refused _) {
-      return Optional.empty();
-    }
   }
 
   /**
@@ -177,6 +150,7 @@ final class Giver {
         .setState(term.state().copies().state(copy))
         .setStateHash(copy.getStateHash())
         .setSalt(copy.getSalt())
+        .setDueMs(copy.getDueMs())
         .build();
   }
 

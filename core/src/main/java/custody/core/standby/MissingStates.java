@@ -1,9 +1,11 @@
 package custody.core.standby;
 
+import custody.core.standby.Fetcher.Doubts;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Fetches the states of jobs that this zone should run, and remembers which are nowhere. That is so
@@ -13,8 +15,8 @@ import java.util.Set;
 public final class MissingStates {
   private final Fetcher fetcher;
 
-  /** By job, the zones that could not say, the last time that all were asked. */
-  private Map<String, Set<String>> unsureByJob = new HashMap<>();
+  /** By job, what was left in doubt the last time that all zones were asked. */
+  private Map<String, Doubts> doubtsByJob = new HashMap<>();
 
   MissingStates(Fetcher fetcher) {
     this.fetcher = fetcher;
@@ -26,21 +28,30 @@ public final class MissingStates {
    */
   public void fetch(List<String> jobs) {
     // What is heard after the next forget() must not count.
-    Map<String, Set<String>> found = unsureByJob;
-    fetcher.fetch(jobs, (missing, unsure) -> missing.forEach(job -> found.put(job, unsure)));
+    Map<String, Doubts> found = doubtsByJob;
+    fetcher.fetch(jobs, (missing, doubts) -> missing.forEach(job -> found.put(job, doubts)));
   }
 
   /** Whether no zone had a state of the job left to give. */
   public boolean isNowhere(String job) {
-    return Set.of().equals(unsureByJob.get(job));
+    return doubtsByJob.containsKey(job)
+        && unsureZones(job).isEmpty()
+        && keeperOfUnchecked(job) == null;
   }
 
   /** The zones that may have a state of the job. It is empty until the first fetch has ended. */
   public Set<String> unsureZones(String job) {
-    return unsureByJob.getOrDefault(job, Set.of());
+    Doubts doubts = doubtsByJob.get(job);
+    return doubts == null ? Set.of() : doubts.unsureZones();
+  }
+
+  /** A zone whose state of the job nothing can check, and that is not its holder's standby. */
+  public @Nullable String keeperOfUnchecked(String job) {
+    Doubts doubts = doubtsByJob.get(job);
+    return doubts == null ? null : doubts.uncheckedKeeperByJob().get(job);
   }
 
   public void forget() {
-    unsureByJob = new HashMap<>();
+    doubtsByJob = new HashMap<>();
   }
 }

@@ -52,7 +52,7 @@ public final class Standbys {
     reports = new Reports(term, neighbours, questions, copier);
     eraser = new Eraser(term, sink, questions, reports);
     sweep = new CopySweep(term, reports, eraser);
-    loans = new Loans(term, neighbours, eraser);
+    loans = new Loans(term, reports, eraser);
     replaced = new ReplacedCopies(term, eraser);
     losses = new LossCheck(term, choices, questions);
     fetcher = new Fetcher(term, neighbours, sink, questions, log);
@@ -103,7 +103,7 @@ public final class Standbys {
       }
       case OFFER -> {
         if (areIds(call.getOffer().getJobsList())) {
-          fetcher.fetch(call.getOffer().getJobsList(), (_, _) -> {});
+          fetcher.takeOffer(zone, call.getOffer().getJobsList());
         }
       }
       case CALL_NOT_SET -> {}
@@ -150,7 +150,7 @@ public final class Standbys {
     if (isLent) {
       loans.add(job);
     }
-    // A loan ends by itself, which costs less than a review. Only a stay rule must end it sooner.
+    // A loan ends without the sink, which costs less than a review. Only a stay rule needs one.
     if (isKept && !(isLent && zone.policy().getStay().isEmpty())) {
       eraser.add(job.id());
     }

@@ -138,7 +138,13 @@ final class Judge {
   /** What a job whose verdict is {@link Fetch} waits for during a takeover. */
   NotNow fetching(String job) {
     Set<String> unsure = missing.unsureZones(job);
-    if (unsure.isEmpty()) {
+    String keeper = missing.keeperOfUnchecked(job);
+    if (keeper != null) {
+      return new NotNow(
+          "%s of %s, and cannot check the one in %s, since the sink has lost its hash"
+              .formatted(noCopy(), job, keeper),
+          "Only a standby is trusted with such a state, so the job cannot be saved");
+    } else if (unsure.isEmpty()) {
       return new NotNow(noCopy() + ", and is asking the other zones for one", "");
     }
     // An absent zone cannot be expected to answer, and a write-off waits for it anyway.

@@ -22,6 +22,9 @@ final class Checkpoints {
   /** A state must not stay in this heap for long after its job has left. */
   private static final int LONGEST_WAIT_MS = 10_000;
 
+  /** A worker offers a state every 100 steps, so a job that starts this far behind has lost one. */
+  private static final int LONG_REPLAY_STEPS = 200;
+
   private record Offer(WorkerLink worker, JobReport report, long untilMs) {
     int bytes() {
       return BYTES_BESIDE_STATE + report.getSerializedSize();
@@ -46,8 +49,12 @@ final class Checkpoints {
     this.sink = sink;
   }
 
-  void offer(WorkerLink worker, JobReport report) {
-    var offer = new Offer(worker, report, pool.host.monotonicMs() + LONGEST_WAIT_MS);
+  void offer(Placement placement, ZoneJob job, JobReport report) {
+    if (!placement.hasOffered && report.getStep() - job.step() >= LONG_REPLAY_STEPS) {
+      pool.overdueArrivals().awaitState(job.id());
+    }
+    placement.hasOffered = true;
+    var offer = new Offer(placement.worker, report, pool.host.monotonicMs() + LONGEST_WAIT_MS);
     Line line = lines.computeIfAbsent(pool.shardBitOf(report.getJob()), _ -> new Line());
     if (isReady(offer)) {
       store(offer);
@@ -96,6 +103,7 @@ final class Checkpoints {
         _ -> {
           proposedBytes -= bytes;
           answer(offer, job);
+          pool.overdueArrivals().onStateStored(job.id());
         });
   }
 

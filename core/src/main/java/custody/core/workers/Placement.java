@@ -15,6 +15,9 @@ final class Placement {
 
   private boolean started;
 
+  /** Whether its worker has offered a state yet. */
+  boolean hasOffered;
+
   /** {@link WorkerPool#codeChanges} at its Start. */
   int codeChanges;
 

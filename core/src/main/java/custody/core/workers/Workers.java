@@ -382,7 +382,7 @@ public final class Workers {
 
   private void onReport(Placement placement, ZoneJob job, JobReport report) {
     switch (report.getEvent()) {
-      case CHECKPOINT -> checkpoints.offer(placement.worker, report);
+      case CHECKPOINT -> checkpoints.offer(placement, job, report);
       case RESIZED -> {
         pool.footprints().hear(job, report.getFootprintBytes());
         placements.resize(placement, pool.footprints().of(job));

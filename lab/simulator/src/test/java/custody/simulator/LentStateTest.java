@@ -19,11 +19,13 @@ class LentStateTest extends Script {
     world.sinks.getFirst().setUpOffsiteLog();
   }
 
+  private Network.Tap copies;
+
   @BeforeEach
   void holdCopiesBack() {
     z2.operator.setStandbys(0, "z3").await();
     seconds(5);
-    var _ = network.hold(it -> it.body() instanceof PeerCall call && call.getCopies().hasStore());
+    copies = network.hold(it -> it.body() instanceof PeerCall call && call.getCopies().hasStore());
   }
 
   @ParameterizedTest
@@ -34,10 +36,64 @@ class LentStateTest extends Script {
     seconds(1);
     loseZ2();
 
-    seconds(45);
+    seconds(77);
     assertThat(z1.view().hasStateOf(JOB)).isFalse();
 
     takeZ2OverInto(z3);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 3, 6})
+  void soItDoesIfTheStandbyIsCutOffForAMinute(int afterSeconds) {
+    moveAndWait(z1, z2);
+    loseZ2();
+    seconds(afterSeconds);
+    network.cut("z1", "z3");
+    seconds(60);
+    network.heal("z1", "z3");
+    seconds(30);
+
+    takeZ2OverInto(z3);
+  }
+
+  @Test
+  void soItDoesIfTheReceiverAnswersUntilTheLoanHasEnded() {
+    moveAndWait(z1, z2);
+    within(77_000, () -> !z1.view().hasStateOf(JOB));
+
+    loseZ2();
+    seconds(5);
+
+    takeZ2OverInto(z3);
+  }
+
+  /** z3's own loan ends a moment before that of z1. */
+  @Test
+  void soItDoesIfTheStandbyHasOnlyALentStateItself() {
+    moveAndWait(z1, z3);
+    within(30_000, () -> !z1.view().hasStateOf(JOB));
+    z1.operator.setStandbys(0, "z2").await();
+    seconds(2);
+    moveAndWait(z3, z1);
+    z1.operator.setStandbys(0).await();
+    moveAndWait(z1, z2);
+    loseZ2();
+    seconds(100);
+
+    takeZ2OverInto(z3);
+  }
+
+  @Test
+  void aLoanEndsAsSoonAsTheJobHasItsCopyAndNoStateIsSentTwice() {
+    copies.remove();
+    Network.Tap offers =
+        network.record(it -> it.body() instanceof PeerCall call && call.getCopies().hasOffer());
+    moveAndWait(z1, z2);
+
+    within(10_000, () -> !z1.view().hasStateOf(JOB));
+
+    assertThat(z2.view().standbyOf(JOB)).isEqualTo("z3");
+    assertThat(offers.packets()).isEmpty();
   }
 
   @Test
@@ -56,10 +112,10 @@ class LentStateTest extends Script {
   void electionsDoNotPutOffTheErasure() {
     moveAndWait(z1, z2);
 
-    for (int election = 0; election < 3; election++) {
+    for (int election = 0; election < 4; election++) {
       assertThat(z1.view().hasStateOf(JOB)).isTrue();
       z1.replaceLeader();
-      seconds(15);
+      seconds(19);
     }
 
     assertThat(z1.view().hasStateOf(JOB)).isFalse();

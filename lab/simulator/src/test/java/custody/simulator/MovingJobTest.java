@@ -3,6 +3,7 @@ package custody.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import custody.api.MoveReply;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 /** R12: a job that arrives overdue pays before it is sealed again, if it can do so soon. */
@@ -26,6 +27,26 @@ final class MovingJobTest extends Script {
         moveAndWait(z2, z1);
       }
       assertThat(world.books.steps(JOB)).as("steps after round %d", round).isGreaterThan(steps + 1);
+    }
+  }
+
+  /** S10: each of its Stops comes before the off-site log has its last step. */
+  @Test
+  void aJobThatKeepsMovingStillHasItsStateStored() {
+    world.sinks.getFirst().setUpOffsiteLog().slowDown(300);
+    world.sinks.getFirst().replaceLeader();
+    setRoundTrips(40);
+    z1.operator.create("fast", "eu", 50, PayingJob.FOR_EVER).await();
+
+    while (world.books.steps("fast") < 1000) {
+      for (SimulatedZone from : List.of(z1, z2)) {
+        world.time.runFor(100);
+        assertThat(from.operator.move("fast", from.equals(z1) ? "z2" : "z1").outcome())
+            .isEqualTo(MoveReply.Outcome.DONE);
+      }
+      assertThat(world.books.steps("fast") - z1.view().storedStep("fast"))
+          .as("steps to replay")
+          .isLessThan(300);
     }
   }
 
