@@ -14,4 +14,4 @@
 
 **Turned down.** Refusing only while the zone is restored would bring the sender back at `zone recover`. Taking the grants from the newest advert that a peer has would trust that peer, since an advert's tag covers only its version.
 
-**What stays.** A zone that was cut off from every other site from the withdrawal until its restore cannot find out.
+**A withdrawal that no other site has heard.** A zone that was cut off from the withdrawal until its restore cannot find out. But `sender withdraw` had called that withdrawal done. It now waits until every shard has stored the version of the zone's advert, and otherwise exits with 3. That costs about a second. The tests are `SendersTest.aZoneSaysWhoHasYetToHear…` and `UnknownAnswersTest.aChangeThatOnlyItsZoneHas…`.

@@ -11,3 +11,11 @@
 **Test.** `LastChanceTest.aCopyThatIsLeftOver…` and `aStandbyStoresNoCopyUntil…`. Each fails without its half of the fix.
 
 **Cost.** After a rule is relaxed, a copy may be sent again 2 s later.
+
+## A rule that no standby has heard
+
+A zone that is lost just after a change of its rule has told nobody, so no takeover can know it. But `policy set` had called that change done. It now waits until each standby's pings show the zone's newest advert, and otherwise exits with 3 and names the standby.
+
+**Tests.** `SendersTest.aZoneSaysWhoHasYetToHear…` and `UnknownAnswersTest.aChangeThatOnlyItsZoneHas…`.
+
+**Cost.** While a standby is down, `policy set --leave` fails after its timeout, though the rule is in force.

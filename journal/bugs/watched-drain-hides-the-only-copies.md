@@ -1,11 +1,11 @@
 # A watched drain does not warn of a zone's only copies
 
-**Open.** Found by the tester of the core (a model), and shown on real processes of 0.5.0. Rank 3.
+**Found by** the tester of the core (a model), on real processes of 0.5.0. Rank 3.
 
-**How it shows.** z02 is z01's only standby. It is drained with `--detach`, and then `drain watch`. Both exit with 0, and neither warns that z01's only copies are there. By reading, neither waits for copies to move to another standby, nor for the peers to hear that the zone is empty.
+**How it showed.** z02 was z01's only standby. It was drained with `--detach`, and then `drain watch`. Both exited with 0, and neither warned that z01's only copies were there.
 
-**Cause.** Only `DrainCommand.call` runs `CopyHandOver` and `awaitPeersKnowingItIsEmpty`. `ChosenDrain.watch` does not.
+**Cause.** Only `drain` itself waited for copies to move, and for the peers to hear that the zone was empty.
 
-**Left to try.** No fix has been tried. Do both at the end of `DrainWatch.follow`, for a whole drain.
+**Fix.** Both commands end in `DrainCommand.follow`. It skips those waits if the zone has been reopened since.
 
-**Test.** None. The fault is in the command, and needs a running cluster.
+**Test.** `UnknownAnswersTest.aWatchedDrainNames…`.

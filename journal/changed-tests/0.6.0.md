@@ -1,7 +1,7 @@
 # Tests that the fixes of 0.6.0 changed
 
 Second readers (models) judged these changes. Their verdicts are in their reports on [code and answers](../testers/0.6.0-fixes-of-code-and-answers.md#the-tests-that-the-commits-changed), on [disks and recoveries](../testers/0.6.0-fixes-of-disks-and-recoveries.md#the-second-readers-verdicts), and on [lost sites](../testers/0.6.0-fixes-of-lost-sites.md#are-the-changed-tests-as-strict).
-They found five tests weaker. `RestoredSinkIT.listLoans`, `KeysIT`, `OutagesTest` and `LiveJobTest` have their checks back. `aLateCopyIsSweptAway…` no longer covers a late copy that a rule bars.
+They found five tests weaker. `RestoredSinkIT.listLoans`, `KeysIT`, `OutagesTest` and `LiveJobTest` have their checks back. The two tests after `aLateCopyIsSweptAway…` cover a late copy that a rule bars.
 A fourth found `OldFilesTest`, `SilentZoneTest`, `SendAheadTest`, `RunbookIT` and `PostgresRecoveryTest` as strict or stricter. `SimulationTest` is weaker on five seeds, which stop at an open bug and so miss their later checks.
 
 ## Tests that pinned a bug

@@ -8,6 +8,7 @@ import custody.api.Refusal;
 import custody.api.Reply;
 import custody.api.Request;
 import custody.api.SinkJob;
+import custody.api.ZoneInfo;
 import custody.cli.e2e.Result;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -184,6 +185,35 @@ class UnknownAnswersTest {
     });
 
     sites.run(command).exits(3).says("upgrade it");
+  }
+
+  @Test
+  void aChangeThatOnlyItsZoneHasIsNotConfirmed() {
+    answer((request, reply) -> {
+      if (request.hasGetZone()) {
+        reply.getGetZoneBuilder().addStandbysBehind("z02").addShardsBehind("sink-1-of-2");
+      }
+    });
+
+    sites.run("policy set z01 --leave=false").exits(3).says("has not reached z02");
+    sites.run("policy set z01 --enter=false").exits(0);
+    sites.run("sender withdraw z01/gateway --zone=z01").exits(3).says("not reached sink-1-of-2");
+  }
+
+  @Test
+  void aWatchedDrainNamesTheJobsWhoseOnlyCopiesAreInItsZone() {
+    answer((request, reply) -> {
+      if (request.hasGetZone()) {
+        ZoneInfo.Builder zone = reply.getGetZoneBuilder();
+        if (zone.getSite().getName().equals("z01")) {
+          zone.setClosed(true).putStoredCopies("z02", 7);
+        } else {
+          zone.getProtectionBuilder().addStandbysBuilder().setZone("z01").setCopies(7);
+        }
+      }
+    });
+
+    sites.run("drain watch z01 d").exits(0).says("z02 has 7 jobs whose only copy is in z01");
   }
 
   @Test

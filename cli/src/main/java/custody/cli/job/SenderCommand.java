@@ -14,6 +14,7 @@ import custody.cli.Sites;
 import custody.cli.input.LabelOptions;
 import custody.cli.output.Listing;
 import custody.cli.zone.SiteReports;
+import custody.cli.zone.Witnesses;
 import custody.client.CustodyClient;
 import custody.lineage.Labels;
 import custody.server.health.SiteReport;
@@ -68,7 +69,8 @@ public final class SenderCommand {
           parts.getFirst(), parts.size() == 1 ? "" : parts.getLast(), kind, labels);
     }
 
-    void make(CustodyClient client, SetSenderRequest request) {
+    /** Returns the zones that have made it. */
+    List<String> make(CustodyClient client, SetSenderRequest request) {
       List<String> where =
           zones.isEmpty()
               ? connection.operatedSites(client.directory()).stream()
@@ -86,6 +88,7 @@ public final class SenderCommand {
                   where,
                   zone ->
                       rows.add(zone, await(client.zone(zone).setSender(request)) ? "yes" : "no")));
+      return where;
     }
   }
 
@@ -107,7 +110,7 @@ public final class SenderCommand {
     }
     SenderGrant grant = change.grant(Objects.requireNonNullElse(kind, ""), labels.get());
     try (CustodyClient client = change.connection.open()) {
-      change.make(client, SetSenderRequest.newBuilder().setGrant(grant).build());
+      var _ = change.make(client, SetSenderRequest.newBuilder().setGrant(grant).build());
       List<String> lacking =
           zonesWhose(glance(client), grants -> !SenderGrants.allow(grants, grant));
       if (!lacking.isEmpty()) {
@@ -122,7 +125,9 @@ public final class SenderCommand {
   void withdraw(@Mixin Change change) {
     SenderGrant grant = change.grant("", Map.of());
     try (CustodyClient client = change.connection.open()) {
-      change.make(client, SetSenderRequest.newBuilder().setGrant(grant).setWithdraw(true).build());
+      List<String> changed =
+          change.make(
+              client, SetSenderRequest.newBuilder().setGrant(grant).setWithdraw(true).build());
       List<SiteReport> zones = glance(client);
       List<String> still =
           zonesWhose(zones, grants -> grants.stream().anyMatch(it -> mayShareAHolder(it, grant)));
@@ -138,6 +143,7 @@ public final class SenderCommand {
             "it may still have a grant in %s, which did not answer. Have the operators there run this too"
                 .formatted(String.join(", ", silent)));
       }
+      changed.forEach(zone -> new Witnesses(client, zone).awaitWithdrawal());
     }
   }
 

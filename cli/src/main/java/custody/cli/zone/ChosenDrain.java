@@ -33,7 +33,7 @@ final class ChosenDrain {
   int watch() {
     try (CustodyClient client = connection.open()) {
       ZoneClient source = client.zone(Sites.zone(client.directory(), zone));
-      return new DrainWatch(zone, source, output).follow(await(source.drain(id(source))));
+      return DrainCommand.follow(client, zone, await(source.drain(id(source))), output);
     }
   }
 

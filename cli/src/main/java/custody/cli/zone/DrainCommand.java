@@ -118,19 +118,27 @@ public final class DrainCommand implements Callable<Integer> {
       if (hadEnded) {
         requireNothingToDo(source, drain);
       }
-      var watch = new DrainWatch(zone, source, output);
       if (detach) {
-        watch.say(drain);
+        new DrainWatch(zone, source, output).say(drain);
         return Exit.OK;
       }
-      DrainWatch.Ending ending = watch.show(drain);
-      if (DrainWatch.hasMovedAll(ending.drain()) && Drains.takesEverything(plan)) {
-        ZoneInfo emptied = await(source.info());
+      return follow(client, zone, drain, output);
+    }
+  }
+
+  /** Returns the exit code once the drain has ended, and a zone that it emptied may be stopped. */
+  static int follow(CustodyClient client, String zone, DrainInfo drain, Output output) {
+    ZoneClient source = client.zone(zone);
+    DrainWatch.Ending ending = new DrainWatch(zone, source, output).show(drain);
+    if (DrainWatch.hasMovedAll(ending.drain()) && Drains.takesEverything(drain.getPlan())) {
+      ZoneInfo emptied = await(source.info());
+      // It may have been reopened since an old drain.
+      if (emptied.getClosed()) {
         awaitPeersKnowingItIsEmpty(client, emptied);
         new CopyHandOver(client, zone).await(emptied);
       }
-      return ending.exit();
     }
+    return ending.exit();
   }
 
   /** Its operator may stop the zone next, and peers that had not heard would call that a fault. */

@@ -76,6 +76,9 @@ final class SetPolicyCommand implements Callable<Integer> {
         return Exit.OK;
       }
       output.show(reply, () -> PolicyCommand.describe(reply.getPolicy()).print());
+      if (leave != null && !leave.isEmpty()) {
+        new Witnesses(client, zone).awaitLeaveRule();
+      }
       DrainInfo eviction = detach ? null : evictionAskedFor(source, reply);
       return eviction == null || leftOnlyJobsThatHaveGone(source, eviction)
           ? Exit.OK

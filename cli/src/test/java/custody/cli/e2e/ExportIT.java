@@ -24,6 +24,7 @@ import custody.client.CustodyClient;
 import custody.keys.Rotation;
 import custody.keys.SigningKeys;
 import custody.keys.SiteKeys;
+import custody.knownbug.KnownBug;
 import custody.lineage.Base64Text;
 import custody.lineage.Descriptions;
 import custody.lineage.Ed25519;
@@ -456,6 +457,23 @@ class ExportIT {
     heading.add(confirmation);
     z02().addRetiredRosters(RetiredRoster.newBuilder().setVersion(1).setTimeMs(1));
     rejected(SEAL - 1, "retired keys");
+  }
+
+  /** The sink never took this Seal. One of its replicas' keys is all that says otherwise. */
+  @Test
+  @KnownBug(value = "one-key-forges-history", failsWith = "forged history")
+  void rejectWhatRevokedKeysAndOneReplicaOfTheSinkHaveForged() throws IOException {
+    records.subList(SEAL + 1, records.size()).clear();
+    heading.getFirst().addProperty("head_position", SEAL);
+    endWith(seal().setPeer("z01"));
+    z02().addRevokedKeys(replica(1).verifierKey()).addRevokedKeys(replica(2).verifierKey());
+    records.subList(SEAL - 1, SEAL + 1).forEach(line -> line.addProperty("forgotten", true));
+    confirmWith(cluster.home().resolve("sink/replica-1"));
+    heading.add(confirmation);
+
+    assertThat(verify(text()))
+        .as("the verdicts on forged history")
+        .noneMatch(result -> result.out().contains("The sink confirmed"));
   }
 
   @Test

@@ -8,6 +8,7 @@ import custody.api.Limits;
 import custody.api.Reply;
 import custody.api.Request;
 import custody.api.SinkInfo;
+import custody.api.ZoneInfo;
 import custody.lineage.StandbyNote;
 import java.time.Duration;
 import java.time.Instant;
@@ -29,18 +30,19 @@ import org.jspecify.annotations.Nullable;
  * time. It does not know the rules of that time, which may have kept the copy from any of them.
  */
 public final class StandbyHistory {
-  /** Copies outlast their use by no longer, unless the next holder or the sink is silent. */
+  /** Copies outlast their use by no longer, unless some site is silent. */
   private static final Duration ERASED_WITHIN = Duration.ofMinutes(10);
 
   /** A time during which a zone was a standby. */
   private record Period(String standby, Instant from, @Nullable Instant until) {
     /** When it may have had a copy of a job that its zone held at these dates. */
-    Dates ofCopyDuring(Dates held) {
+    Dates ofCopyDuring(Dates held, boolean couldErase) {
       return new Dates(
           Comparators.max(held.earliest(), from),
           Stream.of(held.latest(), until)
               .filter(Objects::nonNull)
               .min(Comparator.naturalOrder())
+              .filter(_ -> couldErase)
               .map(end -> end.plus(ERASED_WITHIN))
               .orElse(null));
     }
@@ -65,7 +67,8 @@ public final class StandbyHistory {
     for (Period period :
         periodsByHolder.computeIfAbsent(held.zone(), zone -> periodsIn(notesOf(zone)))) {
       if (held.overlaps(period.from(), Objects.requireNonNullElse(period.until(), Instant.MAX))) {
-        Dates signed = period.ofCopyDuring(new Dates(held.from(), held.until()));
+        boolean couldErase = !isDown(period.standby());
+        Dates signed = period.ofCopyDuring(new Dates(held.from(), held.until()), couldErase);
         visits.add(
             new Visit(
                 held.job(),
@@ -75,10 +78,16 @@ public final class StandbyHistory {
                 Visit.Outcome.STANDBY,
                 held.zone(),
                 "",
-                period.ofCopyDuring(held.dates())));
+                period.ofCopyDuring(held.dates(), couldErase)));
       }
     }
     return visits;
+  }
+
+  /** Nothing says since when, so it may still have any copy that it ever had. */
+  private boolean isDown(String standby) {
+    return !inquiry.isWrittenOff(standby)
+        && inquiry.infoOfZone(standby).equals(ZoneInfo.getDefaultInstance());
   }
 
   /**

@@ -867,6 +867,33 @@ class NoWithoutProofTest {
   }
 
   @Test
+  void norDoesOneThatWasSlowAsTheStandbyWasWithdrawn() {
+    write(10, "z1", CREATE, "");
+    confirm();
+    nameStandby("z1", "z3", 0);
+    String cleared =
+        StandbyNote.issue("z1", 2, List.of(), 0, requireNonNull(keys.get("z1"))).note();
+    notes.put(
+        "z1",
+        DatedStandbyNote.newBuilder().setNote(cleared).setTimeMs(5).setSinkTimeMs(DAY).build());
+
+    assertThat(standbyVisits())
+        .singleElement()
+        .matches(it -> it.overlaps(time(DAY - 2), time(DAY - 1)));
+  }
+
+  @Test
+  void aStandbyThatIsDownMayStillHaveItsCopy() {
+    movedToZ2();
+    nameStandby("z1", "z3", 0);
+    assertThat(standbyVisits()).noneMatch(it -> it.overlaps(time(DAY), time(DAY + 1)));
+
+    down.add("z3");
+
+    assertThat(standbyVisits()).anyMatch(it -> it.overlaps(time(DAY), time(DAY + 1)));
+  }
+
+  @Test
   void aTakeoverByAZoneThatTheFederationFileLacksIsNotPassedOver() {
     voidAMoveToZ3(0);
     nameStandby("z1", "z2", 0);

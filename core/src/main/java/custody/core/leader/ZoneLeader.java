@@ -162,6 +162,7 @@ public final class ZoneLeader implements Leader {
             recoveries,
             sends,
             retirements,
+            restores,
             this::withProgress);
     queries = new Queries(state, host, term.barriers(), zoneStatus);
     senders = new SenderHandler(term, sink);

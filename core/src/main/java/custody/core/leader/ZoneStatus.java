@@ -26,6 +26,7 @@ import custody.core.rows.JobRow;
 import custody.core.rows.PeerRow;
 import custody.core.standby.ProtectionView;
 import custody.core.term.JobView;
+import custody.core.term.RestoreCheck;
 import custody.core.term.Term;
 import custody.core.workers.Workers;
 import custody.core.zone.Restoration;
@@ -51,6 +52,7 @@ record ZoneStatus(
     Recoveries recoveries,
     SendHandler sends,
     Retirements retirements,
+    RestoreCheck restores,
     UnaryOperator<DrainInfo> addProgress)
     implements LeaderView {
   @Override
@@ -215,6 +217,12 @@ record ZoneStatus(
                 Math.min(state.archive().tree().size(), state.jobs().firstUnconfirmedLeaf()))
             .setHandoffP50Ms(moves.handoffs().percentile(50))
             .setHandoffP99Ms(moves.handoffs().percentile(99));
+    state.trust().standbysOf(state.name()).stream()
+        .filter(it -> !restores.hasShownAdvert(it) && !state.trust().isWrittenOff(it))
+        .forEach(info::addStandbysBehind);
+    sink().all().stream()
+        .filter(it -> !restores.hasShownAdvert(it.shard()))
+        .forEach(it -> info.addShardsBehind(sink().shards().sites().get(it.shard())));
     workers.describe(info);
     protection.describe(info);
     recoveries.describe(info);

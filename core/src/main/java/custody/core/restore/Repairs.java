@@ -328,7 +328,7 @@ final class Repairs {
           .term()
           .host()
           .note(
-              "%s has a state of %s whose hash the sink has lost. To trust it, name it a standby"
+              "%s has a state of %s of which the sink has no hash. To trust it, name it a standby"
                   .formatted(keeper, job.id()));
     } else if (!shard.missing().isNowhere(job.id())) {
       withoutState.add(job.id());

@@ -12,8 +12,10 @@ import custody.api.CopyAnswer;
 import custody.api.CustodyRecord;
 import custody.api.GetHeadsRequest;
 import custody.api.GetTakenRecordsRequest;
+import custody.api.Head;
 import custody.api.JobCopy;
 import custody.api.Limits;
+import custody.api.RecordType;
 import custody.api.Reply;
 import custody.api.Request;
 import custody.api.SinkJob;
@@ -174,18 +176,18 @@ final class Fetcher {
           if (!answer.getHasNoOther() || answer.getLeft() >= jobs.size()) {
             call.doubts().unsureZones().add(call.zone());
           }
-          check(call.zone(), jobs, answer, call.doubts(), () -> goOn(call, jobs, answer.getLeft()));
+          check(call, jobs, answer, call.doubts(), () -> goOn(call, jobs, answer.getLeft()));
         },
-        late -> check(call.zone(), jobs, late, new Doubts(List.of()), () -> {}));
+        late -> check(call, jobs, late, new Doubts(List.of()), () -> {}));
   }
 
   private void check(
-      String giver, List<String> asked, CopyAnswer answer, Doubts doubts, Runnable then) {
+      Call call, List<String> asked, CopyAnswer answer, Doubts doubts, Runnable then) {
     var offered = new LinkedHashMap<String, JobCopy>();
     answer.getFetchedList().forEach(copy -> offered.put(copy.getJob(), copy));
     offered.keySet().retainAll(asked);
-    Set<String> holders = namingAsStandby(giver, answer.getStandbyNotesList());
-    new Check(giver, holders, offered, doubts, then).askLedger();
+    Set<String> holders = namingAsStandby(call.zone(), answer.getStandbyNotesList());
+    new Check(call, holders, offered, doubts, then).askLedger();
   }
 
   /** The zones whose root keys have signed one of the notes, if it names this standby. */
@@ -217,6 +219,7 @@ final class Fetcher {
   /** Compares one zone's states with the ledger, and else with the job's records. */
   private final class Check {
     final String giver;
+    final boolean isLent;
 
     /** The zones that have named the giver as a standby. */
     final Set<String> trustingHolders;
@@ -233,13 +236,17 @@ final class Fetcher {
     /** By job, the hashes that the sink has for the step of its offered state. */
     final SetMultimap<String, ByteString> hashes = HashMultimap.create();
 
+    /** The jobs of which the sink has shown the ledger's line for that step, with a hash or not. */
+    final Set<String> withLine = new HashSet<>();
+
     Check(
-        String giver,
+        Call call,
         Set<String> trustingHolders,
         Map<String, JobCopy> offered,
         Doubts doubts,
         Runnable then) {
-      this.giver = giver;
+      this.giver = call.zone();
+      this.isLent = call.isOffered();
       this.trustingHolders = trustingHolders;
       this.offered = offered;
       this.doubts = doubts;
@@ -272,6 +279,7 @@ final class Fetcher {
         onUnanswered();
       }
       reply.getGetHeads().getJobsList().forEach(job -> heads.put(job.getJob(), job));
+      withLine.addAll(reply.getGetHeads().getStateHashesMap().keySet());
       reply.getGetHeads().getStateHashesMap().forEach((job, hash) -> note(job, stepOf(job), hash));
     }
 
@@ -378,12 +386,34 @@ final class Fetcher {
               || heldByGiver.contains(job.getJob()));
     }
 
-    /** S8: whether a recovery of the sink may have lost the only hash that could check it. */
-    private boolean isInDoubt(JobCopy copy, SinkJob job) {
+    /** The shard leaves such a line out, and reads the archive for the next time. */
+    private boolean isArchived(JobCopy copy, SinkJob job) {
       return copy.getStep() > 0
+          && copy.getStep() <= job.getLastStep()
+          && !withLine.contains(job.getJob());
+    }
+
+    /**
+     * Whether the sink will never have a hash that could check it. S8: a recovery leaves a line
+     * with no hash, or no line.
+     */
+    private boolean isInDoubt(JobCopy copy, SinkJob job) {
+      boolean isUnhashed =
+          withLine.contains(job.getJob())
+              || (copy.getStep() > job.getLastStep() && sink.of(job.getJob()).recoveries() > 0);
+      return isUnhashed
           && !hashes.containsKey(job.getJob())
-          && sink.of(job.getJob()).recoveries() > 0
           && !SaltTags.isOfAnotherJob(copy.getSalt(), job);
+    }
+
+    /** A sender lends a state only after the Admit, which the sink may lack. */
+    private Head byHolder(Head head) {
+      return isLent
+              && head.getType() == RecordType.SEAL
+              && head.getZone().equals(giver)
+              && term.state().trust().isStandby(head.getPeer(), term.state().name())
+          ? head.toBuilder().setZone(head.getPeer()).build()
+          : Giver.byHolder(head);
     }
 
     /**
@@ -409,7 +439,9 @@ final class Fetcher {
           checked.add(
               new CopyLog.Checked(
                   copy.toBuilder().clearEpoch().setDueMs(dueMs).clearFootprintBytes().build(),
-                  Giver.byHolder(job.getHead())));
+                  byHolder(job.getHead())));
+        } else if (isArchived(copy, job)) {
+          doubts.unsureZones().add(sink.shards().siteOf(job.getJob()));
         } else if (isInDoubt) {
           doubts.uncheckedKeeperByJob().put(job.getJob(), giver);
         }

@@ -144,7 +144,9 @@ public final class ProtectionView {
   /** Returns false if there is none yet. */
   private boolean addOutcome(Waiter waiter, CreateJobReply.Builder reply) {
     ZoneJob job = term.state().jobs().find(waiter.job());
-    if (job.standing() == JobRow.Standing.RETIRED && !waiter.insists()) {
+    // The copy of a job that had left before this repeat is its new holder's business.
+    boolean hadLeft = job.standing() != JobRow.Standing.HELD && !reply.getCreated();
+    if ((job.standing() == JobRow.Standing.RETIRED || hadLeft) && !waiter.insists()) {
       return true;
     } else if (job.standing() != JobRow.Standing.HELD) {
       reply.setUnprotected(term.state().name() + " does not hold it now");

@@ -141,7 +141,7 @@ final class Judge {
     String keeper = missing.keeperOfUnchecked(job);
     if (keeper != null) {
       return new NotNow(
-          "%s of %s, and cannot check the one in %s, since the sink has lost its hash"
+          "%s of %s, and cannot check the one in %s, since the sink has no hash of it"
               .formatted(noCopy(), job, keeper),
           "Only a standby is trusted with such a state, so the job cannot be saved");
     } else if (unsure.isEmpty()) {

@@ -68,6 +68,11 @@ public final class RestoreCheck {
   /** When each shard first showed nothing that the zone lacks, while peers are still awaited. */
   private final Map<Integer, Long> answeredMs = new HashMap<>();
 
+  /** The version of the zone's advert that each shard and each peer has last shown. */
+  private final Map<Integer, Long> advertByShard = new HashMap<>();
+
+  private final Map<String, Long> advertByPeer = new HashMap<>();
+
   private final Queue<Waiter> waiters = new ArrayDeque<>();
   private boolean judging;
   private boolean logging;
@@ -152,6 +157,7 @@ public final class RestoreCheck {
    * whether the shard serves, and the zone has all that it showed.
    */
   public boolean onShownByShard(int shard, LastSeen seen, boolean serves) {
+    advertByShard.put(shard, seen.getAdvertVersion());
     boolean clears = onShown("the sink", seen) && serves;
     if (clears && !compared().has(shard)) {
       answeredMs.putIfAbsent(shard, term.nowMs());
@@ -161,10 +167,21 @@ public final class RestoreCheck {
   }
 
   public void onShownByPeer(String zone, LastSeen seen) {
+    advertByPeer.put(zone, seen.getAdvertVersion());
     if (onShown(zone, seen)) {
       compared().add(zone);
       conclude();
     }
+  }
+
+  /** Whether the shard has stored the version of the zone's present policy and senders. */
+  public boolean hasShownAdvert(int shard) {
+    return advertByShard.getOrDefault(shard, 0L) == term.state().advertVersion();
+  }
+
+  /** Whether the peer has stored that policy and those senders. */
+  public boolean hasShownAdvert(String zone) {
+    return advertByPeer.getOrDefault(zone, 0L) == term.state().advertVersion();
   }
 
   /** Takes any one checkpoint that the peer has, which can expose the zone and cannot clear it. */

@@ -136,6 +136,31 @@ class LastChanceTest extends Script {
     assertIsSavedBy(z3);
   }
 
+  /** A shard leaves out the hash of an archived step, until it has read the archive. */
+  @Test
+  void aStateWhoseStepIsArchivedIsWaitedFor() {
+    within(120_000, () -> requireNonNull(z3.view().copy(JOB)).getStep() == 100);
+    network.cut("z1", "z2");
+    z1.operator.setStandbys(0, "z2").await();
+    seconds(3);
+    Network.Tap hashes =
+        network.hold(it ->
+            it.body() instanceof Reply reply && reply.getGetHeads().getStateHashesCount() > 0);
+
+    declareLost(z1);
+    for (int answered = 0; answered < 3; answered++) {
+      int next = answered;
+      until(() -> hashes.packets().size() > next);
+      Reply.Builder archived = ((Reply) hashes.packets().get(next).body()).toBuilder();
+      archived.getGetHeadsBuilder().clearStateHashes();
+      z2.deliver(term -> term.leader().onSinkReply(0, archived.build()));
+    }
+
+    assertThat(writeOff().getSavingOrThrow("z2")).contains("is still asking sink");
+    hashes.remove();
+    assertIsSavedBy(z2);
+  }
+
   @Test
   void aJobThatNoZoneHasAStateOfHoldsNothingUp() {
     network.cut("z1", "z3");

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import custody.api.Caller;
 import custody.api.OrderTakeoverRequest;
 import custody.api.PeerCall;
+import custody.api.Policy;
 import custody.api.RecordType;
 import custody.api.Request;
 import org.junit.jupiter.api.BeforeEach;
@@ -63,6 +64,22 @@ class LentStateTest extends Script {
 
     loseZ2();
     seconds(5);
+
+    takeZ2OverInto(z3);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void soItDoesIfTheRulesBarTheJobOnlyFromItsSenderToTheStandby(boolean isLeaveRule) {
+    (isLeaveRule
+            ? z1.operator.setPolicy(Policy.newBuilder().setLeave("to == 'z2'"))
+            : z3.operator.setPolicy(Policy.newBuilder().setEnter("from == 'z2'")))
+        .await();
+    seconds(2);
+    var _ = network.hold(it -> it.from().equals("z2") && it.isAdvance());
+    moveAndWait(z1, z2);
+    loseZ2();
+    seconds(100);
 
     takeZ2OverInto(z3);
   }

@@ -21,6 +21,7 @@ import custody.api.SenderGrant;
 import custody.api.SenderGrants;
 import custody.api.SetSenderRequest;
 import custody.api.SinkJob;
+import custody.api.ZoneInfo;
 import custody.core.Access;
 import custody.core.Refused;
 import java.util.ArrayList;
@@ -151,6 +152,26 @@ class SendersTest extends Script {
     z1.restore(z1.backUp());
 
     assertThat(query(z1).await().getRefusal().getMessage()).contains("has not heard from the sink");
+  }
+
+  @Test
+  void aZoneSaysWhoHasYetToHearOfItsLastChange() {
+    z1.operator.setStandbys(0, "z3").await();
+    allow(z1, EU);
+    seconds(3);
+    world.sites().forEach(site -> network.cut("z1", site.name));
+
+    withdraw();
+    seconds(3);
+
+    ZoneInfo cutOff = z1.operator.getZone().await().getGetZone();
+    assertThat(cutOff.getShardsBehindList()).containsExactly(SINK);
+    assertThat(cutOff.getStandbysBehindList()).containsExactly("z3");
+    network.heal();
+    seconds(3);
+    ZoneInfo healed = z1.operator.getZone().await().getGetZone();
+    assertThat(healed.getShardsBehindList()).isEmpty();
+    assertThat(healed.getStandbysBehindList()).isEmpty();
   }
 
   private void withdraw() {

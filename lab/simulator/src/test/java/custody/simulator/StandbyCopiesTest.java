@@ -7,6 +7,7 @@ import com.google.protobuf.ByteString;
 import custody.api.Caller;
 import custody.api.CopyCall;
 import custody.api.CopyReport;
+import custody.api.CreateJobReply;
 import custody.api.CreateJobRequest;
 import custody.api.DrainInfo;
 import custody.api.DrainPlan;
@@ -324,6 +325,63 @@ final class StandbyCopiesTest extends Script {
     copies.deliver();
     until(() -> hasCopy(z2));
     within(90_000, () -> !hasCopy(z2));
+  }
+
+  @Test
+  void soIsOneThatARuleBarsIfTheStandbyHadNotHeardThatRule() {
+    Network.Tap late = network.hold(it -> it.goes("z1", "z2") && copyCall(it).hasStore());
+    z1.operator.setStandbys(0, "z2").await();
+    awaitPacket(late);
+    z1.operator.setStandbys(0, "z2", "z3").await();
+    seconds(1);
+    Network.Tap adverts =
+        network.hold(it ->
+            it.goes("z1", "z2")
+                && it.body() instanceof PeerAnswer answer
+                && answer.getPong().hasAdvert());
+    z1.operator.setPolicy(Policy.newBuilder().setLeave("to != 'z2'")).await();
+    until(() -> hasCopy(z3));
+
+    late.deliver();
+    until(() -> hasCopy(z2));
+    adverts.remove();
+
+    within(90_000, () -> !hasCopy(z2));
+  }
+
+  @Test
+  void aStandbyThatHasHeardTheRuleRefusesTheLateCopy() {
+    Network.Tap copies = network.record(packet -> copyCall(packet).hasStore());
+    protectIn(z2);
+    z1.operator.setStandbys(0, "z2", "z3").await();
+    z1.operator.setPolicy(Policy.newBuilder().setLeave("to != 'z2'")).await();
+    until(() -> !hasCopy(z2));
+
+    copies.deliver();
+
+    assertThat(world.time.runUntil(() -> hasCopy(z2), 1, 10_000)).isFalse();
+  }
+
+  @Test
+  void aRepeatedCreateOfAJobThatHasLeftDoesNotCallItUnprotected() {
+    protectIn(z2);
+    var create =
+        CreateJobRequest.newBuilder()
+            .setJob("left")
+            .setKind(PayingJob.KIND)
+            .setState(PayingJob.firstState("left", 1000, PayingJob.FOR_EVER, PayingJob.SMALL));
+    world.books.expectCreate(create.getState());
+    z1.operator.call(Request.newBuilder().setCreateJob(create.setRequestId("first"))).await();
+    z1.operator.move("left", "z3").await();
+
+    CreateJobReply repeat =
+        z1.operator
+            .call(Request.newBuilder().setCreateJob(create.setRequestId("second")))
+            .await()
+            .getCreateJob();
+
+    assertThat(repeat.getSame()).isTrue();
+    assertThat(repeat.getUnprotected()).isEmpty();
   }
 
   @Test

@@ -61,7 +61,7 @@ final class StateInDoubtTest extends Script {
     assertThat(unfinished).hasSize(1);
     assertThat(unfinished.getFirst().getSavingOrThrow("z3")).contains("cannot check the one in z2");
 
-    world.writeOffs.savable.onGivenUp(List.of("z3"));
+    world.writeOffs.savable.onGivenUp(List.of("z2", "z3"));
     writeOff(WriteOffRequest.newBuilder().setGiveUp(unfinished.getFirst().getStamp()));
     world.expectForks();
   }

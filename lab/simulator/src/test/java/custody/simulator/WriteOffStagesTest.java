@@ -65,6 +65,28 @@ class WriteOffStagesTest extends Script {
     assertListsTheJob("z1");
   }
 
+  /** The zone answers the shard all the while, and only its records are late. */
+  @Test
+  void itIsNotFinalWhileAZoneStillOwesTheShardASealToTheLostZone() {
+    Network.Tap records =
+        network.hold(it ->
+            it.body() instanceof Request request && request.getAdvance().getBundlesCount() > 0);
+    var _ = network.hold(Packet::isEnvelope);
+    z1.operator.move(JOB, "z2");
+    awaitPacket(records);
+    isolate("z2");
+    declareLost("z2");
+
+    seconds(20);
+
+    assertThat(info().getDeclaredLostList())
+        .as("the write-offs that wait for z1")
+        .anyMatch(it -> it.getWaitingForList().contains("z1"));
+    records.deliver();
+    records.remove();
+    until(() -> info().getDeclaredLostList().isEmpty());
+  }
+
   @Test
   void itBecomesFinalWithNoFurtherCallUnderANewLeader() {
     isolate("z3");

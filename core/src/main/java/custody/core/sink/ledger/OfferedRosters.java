@@ -49,6 +49,21 @@ record OfferedRosters(KnownSites trust, SinkCall call, boolean revokesByKeyId) {
     }
   }
 
+  /** The same, or else by the shard's own roster. A copy's keeper may never have heard that. */
+  @Nullable Roster thatSignedOrAdopted(Certificate certificate) {
+    Roster offered = thatSigned(certificate);
+    Roster adopted = trust.roster(certificate.getZone());
+    if (offered != null || adopted == null || adopted.version() != certificate.getRosterVersion()) {
+      return offered;
+    }
+    try {
+      adopted.check(certificate);
+      return adopted;
+    } catch (LineageException _) {
+      return null;
+    }
+  }
+
   /** R17: whether the roster is newer than the shard's, and no signer's key is revoked. */
   boolean isAhead(Roster roster, Certificate certificate) {
     Roster adopted = trust.roster(roster.zone());

@@ -95,7 +95,7 @@ public record OwedRecords(Shard shard, Ledger ledger, KnownSites trust, SinkInfo
     List<HashedRecord> records = bundle.records();
     int[] lacking = IntStream.range(0, records.size()).filter(i -> lacks(records.get(i))).toArray();
     Roster roster =
-        lacking.length == 0 ? null : rosters.thatSigned(bundle.bundle().getCertificate());
+        lacking.length == 0 ? null : rosters.thatSignedOrAdopted(bundle.bundle().getCertificate());
     for (int first = 0; roster != null && first < lacking.length; first += Bundles.MAX_RECORDS) {
       int[] part =
           Arrays.copyOfRange(lacking, first, Math.min(first + Bundles.MAX_RECORDS, lacking.length));

@@ -47,6 +47,10 @@ public final class StateHashRead implements Work {
           .inSlice(() -> paymentOf(job))
           .ifPresent(paid -> hashes.put(job, paid.getStateHash()));
     } catch (InArchive missing) {
+      if (archive.isGivenUp(missing.wanted().sequence())) {
+        // Nobody must wait for it.
+        hashes.put(job, ByteString.EMPTY);
+      }
       archive.fetchForLater(missing.wanted());
     } catch (SliceOver _) {
       return true;
