@@ -63,10 +63,10 @@ final class World {
 
   private final Map<String, SimulatedZone> zones = new TreeMap<>();
 
-  /** The zones are z1, z2 and so on. */
   /** See {@link LateWork}. */
   boolean runsSpareWorkLate;
 
+  /** The zones are z1, z2 and so on. */
   World(long seed, int zoneCount, Shards shards, int tickMs, @Nullable Consumer<String> printer) {
     this.tickMs = tickMs;
     dice = new Dice(seed);
