@@ -12,9 +12,13 @@ from faults import both
 class Changes(Disasters):
     def __init__(self, *more):
         super().__init__(*more)
-        self.finalized = {}  # By site, when the command had succeeded.
+        self.restarts = asyncio.Semaphore(2)  # More at once starve a small machine, and with it the client.
 
     async def restart(self, p, old):
+        async with self.restarts:
+            await self.swap_release(p, old)
+
+    async def swap_release(self, p, old):
         c, site = self.cluster, p.split('.')[0]
         while any(x.split('.')[0] == site for x in self.faults.busy if isinstance(x, str)):
             await asyncio.sleep(0.5)
@@ -25,41 +29,40 @@ class Changes(Disasters):
         (c.old.add if old else c.old.discard)(p)
         c.start(p)
         await asyncio.sleep(4)
-        while not await c.serves(site):
+        while site in c.sites and not await c.serves(site):
             await asyncio.sleep(0.5)
         entry['end'] = self.client.now()
         self.faults.busy.discard(p)
         self.say(p, 'runs the', 'earlier' if old else 'new', 'release')
 
-    async def upgrade(self):
-        """Sites go one process at a time, side by side, and each goes back once. Each is finalized as soon as it may be."""
+    async def half_upgrade(self):
+        """Some of each site's processes are upgraded, so that the next steps meet both releases."""
         c = self.cluster
-        workers_done = {z: asyncio.Event() for z in c.zones}
+
+        async def roll(site):
+            for p in random.sample(c.replicas[site], random.randint(1, c.n - 1)) + c.workers.get(site, [])[:1]:
+                await self.restart(p, False)
+
+        await asyncio.gather(*map(roll, c.sites))
+
+    async def upgrade(self):
+        """Sites go one process at a time, side by side, and one replica and one worker go back once. Each site is finalized when it is done."""
+        c = self.cluster
 
         async def roll(site):
             await asyncio.sleep(random.uniform(0, 15))
-            replicas = random.sample(c.replicas[site], c.n)
-            for p, old in [(replicas[0], False), (replicas[1], False), (replicas[0], True), (replicas[2], False), (replicas[0], False)]:
-                await self.restart(p, old)
-            for p in c.workers.get(site, []):
+            first, *rest = random.sample(c.replicas[site], c.n)
+            workers = c.workers.get(site, c.deliverers * (site == c.sinks[0]))
+            for p in first, rest[0], *workers[:1]:
                 await self.restart(p, False)
-            if site in c.zones:
-                workers_done[site].set()
-            await asyncio.gather(*(done.wait() for done in workers_done.values()))
+            for p in first, *workers[:1]:
+                await self.restart(p, True)
+            for p in *rest[1:], first, *workers:
+                await self.restart(p, False)
             await asyncio.sleep(random.uniform(0, 12))
             await self.cli('finalize', site, tries=15)
-            self.finalized[site] = self.client.now()
 
-        await asyncio.gather(*map(roll, c.sites))
-        await asyncio.sleep(3)
-        await self.configure(c.zones)
-        await self.start_delivery()
-        await self.load.found_live()
-        self.load.start_live()
-        for s in c.sinks:
-            while not (await self.info(s)).offsite.backup_time_ms:
-                await asyncio.sleep(0.5)
-        await self.copied()
+        await asyncio.gather(*map(roll, c.serving() + c.sinks))
 
     async def write_off(self, zone):
         """The zone is cut off, but one of its workers still reaches the sink. Once it is written off it comes back, and talks on."""

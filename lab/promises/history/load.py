@@ -493,8 +493,11 @@ class Load:
                         e['taken'].append(page.SerializeToString())
                         del wanted[: page.next_index]
             for z, name in self.drains:
-                if not await ask(z, get_drain=Z.GetDrainRequest(id=name)) and z in self.restored:
+                reply = await ask(z, get_drain=Z.GetDrainRequest(id=name))
+                if not reply and z in self.restored:
                     continue
+                if z in self.cluster.lost and reply.drain.unsettled:
+                    continue  # Those moves never settle, so the zone refuses the list.
                 e['drains'][z, name] = await pages(
                     z, 'get_drain', lambda i: Z.GetDrainRequest(id=name, moved_from=i), lambda p: p.next_moved, 0
                 ) + await pages(z, 'get_drain', lambda a: Z.GetDrainRequest(id=name, after=a), lambda p: p.next, '')

@@ -7,9 +7,7 @@ from api import B, shard, tag_of
 from record import (
     INF,
     check,
-    sha,
     short,
-    when,
 )
 
 
@@ -23,9 +21,6 @@ def payable(w):
 def ids_come_from_the_create(w):
     """So they are the same after any replay, move, takeover or recovery."""
     tags = {job: tag_of(chain[0].hash) for job, chain in w.chains.items()}
-    for job, chain in w.chains.items():  # One from before the shard was finalized has a tag from its name.
-        if not w.heads[job].tag and when(w, chain[0]) < w.finalized.get(shard(job, w.sinks), -INF):
-            tags[job] = tag_of(sha(job.encode()))
     yield len(set(tags.values())) != len(tags) and 'two jobs have one tag'
     for p in itertools.chain(w.doubts, *w.ledger.values()):
         yield list(p.ids) != [f'{tags[p.job]}-{p.step}-{n + 1}' for n in range(len(p.effects))] and short(p)

@@ -9,7 +9,9 @@ from record import (
     J,
     after,
     check,
+    era,
     first,
+    forgotten,
     group,
     held_throughout,
     known,
@@ -66,10 +68,11 @@ def drains_count_exactly(w):
 
 
 def drain_ends(w):
+    """A zone that is written off has no final list of a drain whose moves never settled."""
     return [
         ops[-1]
-        for ops in group(w.got['watch_drain'], lambda o: (o.site, o.q.id)).values()
-        if ops[-1].r.drain.state == D.FINISHED and remembers(w, ops[-1].site, ops[-1].q.id)
+        for key, ops in group(w.got['watch_drain'], lambda o: (o.site, o.q.id)).items()
+        if ops[-1].r.drain.state == D.FINISHED and remembers(w, *key) and (key in w.drains or key[0] not in w.written_off)
     ]
 
 
@@ -176,6 +179,8 @@ def a_finished_undo_left_nothing_unnamed(w):
             for s in brought[(*drain, o.site)]:
                 if s.job in named or after(w, s).time_ms >= o.r.drain.started_ms:
                     continue
+                if forgotten(w, after(w, s)) and era(w, o):
+                    continue  # The zone no longer knows that the job came. The command looks for such jobs itself.
                 rest = w.chains[s.job][s.position + 2 :]
                 yield (
                     not any(
