@@ -44,6 +44,7 @@ These keep their assertions, unless the row says otherwise.
 | `UnshippedFactsTest.aPauseAndARetirement…` | The storage fails once the zone has written the Retire | The same |
 | `RollingUpgradeIT` | It starts from 0.5.0 | That is the last release. Older data opens by a stop, which the tests of released data cover |
 | The simulator's scripts | They create with `no_wait_for_copy`. Seeds use the default | A create waits for its copy |
+| `UnknownAnswersTest.aListFromASinkThatIsTooOldFails`, `ShardedSinkTest.aShardThatCannotCount…`, `CustodyClientTest.aLeaderOfTheLastRelease…`, `ZoneReportsTest.aLeaderOf041…` | They are gone. `ProtocolTest.noStreamRunsToALeaderBefore050` replaces them | No call reaches such a release |
 | Tests that import or send a file | They give `--count` | It is required |
 
 ## The simulator's checks

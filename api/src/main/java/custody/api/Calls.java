@@ -7,23 +7,16 @@ import com.google.protobuf.Descriptors.MethodDescriptor;
  * Where each method of the Zone and Sink services goes in a {@link Request} and a {@link Reply}.
  */
 public final class Calls {
-  /** Clients and leaders of 0.4.1 know that refusal only by this text, so do not reword it. */
-  private static final String ASK_AGAIN_TEXT =
-      "this or an earlier call may be a late copy: add one to `stream`, and send them again";
-
   /** A leader's word for calls that it will take once their caller shows that it is still there. */
   public static final Refusal ASK_AGAIN =
       Refusal.newBuilder()
           .setCode(Refusal.Code.RESOURCE_EXHAUSTED)
-          .setMessage(ASK_AGAIN_TEXT)
+          .setMessage(
+              "this or an earlier call may be a late copy: add one to `stream`, and send them again")
           .setAskAgain(true)
           .build();
 
   private Calls() {}
-
-  public static boolean asksAgain(Refusal refusal) {
-    return refusal.getAskAgain() || refusal.getMessage().equals(ASK_AGAIN_TEXT);
-  }
 
   public static FieldDescriptor requestField(MethodDescriptor method) {
     return Request.getDescriptor().getOneofs().getFirst().getFields().stream()

@@ -91,7 +91,7 @@ public final class Errors {
     String message = Objects.requireNonNullElse(status.getDescription(), status.getCode().name());
     return switch (status.getCode()) {
       case INVALID_ARGUMENT, NOT_FOUND -> new Failure(Exit.BAD_INPUT, message);
-      case DEADLINE_EXCEEDED, UNAVAILABLE, RESOURCE_EXHAUSTED, DATA_LOSS ->
+      case DEADLINE_EXCEEDED, UNAVAILABLE, RESOURCE_EXHAUSTED, DATA_LOSS, UNIMPLEMENTED ->
           new Failure(Exit.NO_ANSWER, message);
       default -> new Failure(Exit.FAILED, message, /* isRefusal= */ true);
     };

@@ -173,20 +173,6 @@ class UnknownAnswersTest {
     sites.run("job retire j --zone=z01").exits(3).says("j is retired", "never consumed");
   }
 
-  @ParameterizedTest
-  @ValueSource(strings = {"payments", "payments j", "job list"})
-  void aListFromASinkThatIsTooOldFails(String command) {
-    answer((request, reply) -> {
-      if (request.hasListPayments()) {
-        reply.getListPaymentsBuilder().clearLastSequence();
-      } else if (request.hasListHeads()) {
-        reply.getListHeadsBuilder().clearGuarded();
-      }
-    });
-
-    sites.run(command).exits(3).says("upgrade it");
-  }
-
   @Test
   void aChangeThatOnlyItsZoneHasIsNotConfirmed() {
     answer((request, reply) -> {

@@ -155,10 +155,6 @@ public final class CustodyClient implements AutoCloseable {
         .thenApply(reply -> {
           if (reply.hasRefusal()) {
             throw CustodyException.refused(reply.getRefusal());
-          } else if (lacksItsGuard(request, reply)) {
-            throw CustodyException.unanswered(
-                Status.Code.FAILED_PRECONDITION,
-                site + " runs a release before 0.5.0, whose answer may be incomplete: upgrade it");
           }
           return reply;
         });
@@ -175,19 +171,6 @@ public final class CustodyClient implements AutoCloseable {
         request,
         ownersChanges,
         () -> attempt(() -> session(site).submit(request, timeout, waitOutOverload)));
-  }
-
-  /** A missing field would be read as "no payments", and a restored sink's heads as current. */
-  private static boolean lacksItsGuard(Request request, Reply reply) {
-    return switch (reply.getResultCase()) {
-      case LIST_PAYMENTS -> !reply.getListPayments().hasLastSequence();
-      case LIST_HEADS ->
-          !reply.getListHeads().getGuarded()
-              || (request.getListHeads().getCountOnly() && reply.getListHeads().getJobsCount() > 0);
-      case GET_HEADS ->
-          !reply.getGetHeads().getGuarded() && request.getGetHeads().getOverdueByMs() == 0;
-      default -> false;
-    };
   }
 
   /** Ends the upgrade of a zone or of one shard. It needs that site's own operator. */

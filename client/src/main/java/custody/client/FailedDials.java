@@ -3,6 +3,7 @@ package custody.client;
 import static java.util.stream.Collectors.joining;
 
 import custody.api.Site;
+import custody.transport.Protocol;
 import io.grpc.Status;
 import java.util.Map;
 import java.util.TreeMap;
@@ -24,9 +25,12 @@ final class FailedDials {
     return byAddress.values().stream().anyMatch(Failures::isPermanent);
   }
 
-  /** One replica's reason, if all of them have one that waiting will not cure. */
+  /** A reason that waiting will not cure, if the leader has one or all replicas do. */
   @Nullable Status rejectionByAll(Site site) {
-    Status reason = null;
+    Status reason = byAddress.values().stream().filter(Protocol::isTooOld).findAny().orElse(null);
+    if (reason != null) {
+      return reason;
+    }
     for (var replica : site.getReplicasList()) {
       reason = byAddress.get(replica.getAddress());
       if (reason == null || !Failures.isPermanent(reason)) {

@@ -247,7 +247,7 @@ final class Session implements LeaderStream.Handler<Replies> {
       Call call = pending.get(reply.getId());
       if (reply.getId() == Unread.MARK.getId()) {
         unread.onMarkRead(now);
-      } else if (Calls.asksAgain(reply.getRefusal())) {
+      } else if (reply.getRefusal().getAskAgain()) {
         onDoubted(reply.getId(), now);
       } else if (call != null && !backOff(call, reply, now)) {
         pending.remove(reply.getId());

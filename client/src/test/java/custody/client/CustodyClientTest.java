@@ -9,7 +9,6 @@ import com.google.protobuf.ByteString;
 import custody.api.AbortReply;
 import custody.api.AbortRequest;
 import custody.api.Bundle;
-import custody.api.Calls;
 import custody.api.CreateJobReply;
 import custody.api.CustodyRecord;
 import custody.api.GetJobRequest;
@@ -632,15 +631,6 @@ class CustodyClientTest {
     return Reply.newBuilder()
         .setGetHeads(
             HeadsReply.newBuilder().setGuarded(true).addJobs(SinkJob.newBuilder().setHead(head)));
-  }
-
-  @Test
-  void aLeaderOfTheLastReleaseAsksAgainOnlyInWords() {
-    var refusal = Refusal.newBuilder().setCode(Refusal.Code.RESOURCE_EXHAUSTED);
-    assertThat(Calls.asksAgain(refusal.build())).isFalse();
-    refusal.setMessage(
-        "this or an earlier call may be a late copy: add one to `stream`, and send them again");
-    assertThat(Calls.asksAgain(refusal.build())).isTrue();
   }
 
   private static Reply.Builder doubt() {

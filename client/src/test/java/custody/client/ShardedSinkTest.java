@@ -74,13 +74,6 @@ class ShardedSinkTest {
         .containsExactly(6L, 5L, 14L, 2L);
   }
 
-  /** These shards list their jobs, as those of 0.4.1 do when they are asked for a count. */
-  @Test
-  void aShardThatCannotCountIsNotTakenToHaveNoJobs() {
-    assertThatThrownBy(() -> client.sink().shards().getFirst().countWaitingFor("z01"))
-        .hasMessageContaining("upgrade it");
-  }
-
   @Test
   void anyShardsTroubleIsTheSinks() {
     var troubled = SinkInfo.newBuilder().setClocksDisagree(true).setArchiveProblem("unreadable");

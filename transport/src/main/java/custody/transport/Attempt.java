@@ -1,6 +1,7 @@
 package custody.transport;
 
 import static com.google.common.base.Strings.nullToEmpty;
+import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.primitives.Longs;
@@ -17,6 +18,8 @@ import io.grpc.MethodDescriptor;
 import io.grpc.Status;
 import io.netty.channel.EventLoop;
 import java.io.InputStream;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -36,6 +39,7 @@ final class Attempt<O extends MessageLite, I extends MessageLite> {
   private static final int CREDIT_MESSAGES = 1024;
   private static final int SMALL_BYTES = 64 << 10;
 
+  private final String site;
   final String address;
   final long dialledNanos = System.nanoTime();
 
@@ -56,11 +60,13 @@ final class Attempt<O extends MessageLite, I extends MessageLite> {
   private boolean closed;
 
   Attempt(
+      String site,
       String address,
       Function<Runnable, Connection> dial,
       MethodDescriptor<O, I> method,
       EventLoop thread,
       Events<O, I> events) {
+    this.site = site;
     this.address = address;
     this.dial = dial;
     this.method = method;
@@ -258,9 +264,32 @@ final class Attempt<O extends MessageLite, I extends MessageLite> {
   private final class Callbacks extends ClientCall.Listener<I> {
     private long received;
 
+    /** What has arrived while the leader's release is not known. Null once it is. */
+    private @Nullable List<I> held;
+
+    private boolean hasEnded;
+
     @Override
     public void onHeaders(Metadata headers) {
       term = requireNonNullElse(Longs.tryParse(nullToEmpty(headers.get(Listener.TERM))), 0L);
+      // No release before 0.5.0 gets through the handshake of QUIC.
+      if (connection instanceof Connection.Grpc(var channel)
+          && !Protocol.showsNewRelease(headers)) {
+        held = new ArrayList<>();
+        Context.ROOT.run(() -> Protocol.askRelease(site, channel, thread, this::onRelease));
+      }
+    }
+
+    private void onRelease(Status verdict) {
+      if (closed || hasEnded) {
+        return;
+      } else if (!verdict.isOk()) {
+        events.onEnded(Attempt.this, verdict, null);
+        return;
+      }
+      List<I> early = requireNonNull(held);
+      held = null;
+      early.forEach(this::pass);
     }
 
     @Override
@@ -269,7 +298,13 @@ final class Attempt<O extends MessageLite, I extends MessageLite> {
       if (++received % CREDIT_MESSAGES == 0 && call != null) {
         call.request(CREDIT_MESSAGES);
       }
-      if (!closed) {
+      pass(message);
+    }
+
+    private void pass(I message) {
+      if (held != null) {
+        held.add(message);
+      } else if (!closed) {
         events.onHeard(Attempt.this, message);
       }
     }
@@ -281,6 +316,7 @@ final class Attempt<O extends MessageLite, I extends MessageLite> {
 
     @Override
     public void onClose(Status status, Metadata trailers) {
+      hasEnded = true;
       if (!closed) {
         String leader = trailers.get(Listener.LEADER);
         call = null;

@@ -250,6 +250,7 @@ final class LeaderFinder<O extends MessageLite, I extends MessageLite> {
 
   private Attempt<O, I> newByGrpc(String address) {
     return new Attempt<>(
+        site,
         address,
         onReached -> new Connection.Grpc(dialer.dial(site, address, loop, onReached)),
         method,
@@ -265,7 +266,8 @@ final class LeaderFinder<O extends MessageLite, I extends MessageLite> {
 
   private Attempt<O, I> callByQuic(String address, boolean asStandby) {
     var attempt =
-        new Attempt<>(address, _ -> dialer.udp().connection(site, address), method, loop, events);
+        new Attempt<>(
+            site, address, _ -> dialer.udp().connection(site, address), method, loop, events);
     attempt.startNow(asStandby);
     return attempt;
   }

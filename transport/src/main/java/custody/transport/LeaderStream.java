@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.google.protobuf.MessageLite;
+import custody.api.Caller;
 import custody.api.Limits;
 import custody.api.Member;
 import custody.api.Site;
@@ -522,6 +523,10 @@ public final class LeaderStream<O extends MessageLite, I extends MessageLite>
 
     @Override
     public void onEnded(Attempt<O, I> attempt, Status status, @Nullable String leader) {
+      Caller.Role role = dialer.credentials().caller().role();
+      if (Protocol.isTooOld(status) && (role == Caller.Role.PEER || role == Caller.Role.WORKER)) {
+        Protocol.logTooOld(site);
+      }
       if (attempt.isGrpc() && finder.isStandby(attempt)) {
         // Only the search's failures say why the stream has no leader.
         finder.discard(attempt);

@@ -7,6 +7,11 @@ import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import com.google.common.primitives.Ints;
 import custody.api.Caller;
+import custody.api.GetSitesReply;
+import custody.api.GetSitesRequest;
+import custody.api.Shards;
+import custody.api.SinkGrpc;
+import custody.api.ZoneGrpc;
 import io.grpc.CallOptions;
 import io.grpc.Channel;
 import io.grpc.ClientCall;
@@ -19,18 +24,25 @@ import io.grpc.ServerCall;
 import io.grpc.ServerCallHandler;
 import io.grpc.Status;
 import java.time.Duration;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 
 /**
- * The version that replicas state to one another as each stream opens. A replica refuses a stream
- * from a release that it cannot work with. Clients and workers state none.
+ * The version that a replica states as a stream opens. It refuses a stream from a replica that it
+ * cannot work with, and no process uses a stream to a leader of a release before 0.5.0. That one
+ * would ignore fields of a call, and leave out fields of its answer.
  */
 public final class Protocol {
-  public static final int VERSION = 3;
+  public static final int VERSION = 4;
 
-  /** That of 0.4.0 and 0.4.1. A replica that states nothing counts as 0. */
+  /** That of 0.5.0, and also of 0.4.0 and 0.4.1. A replica that states nothing counts as 0. */
   private static final int OLDEST = 3;
+
+  private static final Status TOO_OLD =
+      Status.UNIMPLEMENTED.withDescription(
+          "it runs a release before 0.5.0, which this one cannot work with: upgrade it, as docs/upgrading.md says");
 
   private static final Metadata.Key<String> HEADER =
       Metadata.Key.of("custody-protocol", Metadata.ASCII_STRING_MARSHALLER);
@@ -45,10 +57,10 @@ public final class Protocol {
   static <I, O> ServerCall.Listener<I> accept(
       ServerCall<I, O> call, Metadata headers, ServerCallHandler<I, O> next) {
     Caller caller = Listener.caller();
-    if (caller.role() != Caller.Role.PEER || isUnary(call.getMethodDescriptor())) {
+    if (isUnary(call.getMethodDescriptor())) {
       return next.startCall(call, headers);
     }
-    Status refusal = refusal(caller.site(), headers);
+    Status refusal = caller.role() == Caller.Role.PEER ? refusal(caller.site(), headers) : null;
     if (refusal != null) {
       call.close(refusal, new Metadata());
       return new ServerCall.Listener<>() {};
@@ -61,6 +73,55 @@ public final class Protocol {
           }
         },
         headers);
+  }
+
+  /** Whether a stream failed because its leader is of a release before 0.5.0. */
+  public static boolean isTooOld(Status failure) {
+    return failure.getCode() == TOO_OLD.getCode();
+  }
+
+  /** Whether the headers with which a leader accepts a stream show that it is new enough. */
+  static boolean showsNewRelease(Metadata headers) {
+    return versionIn(headers) > OLDEST;
+  }
+
+  /**
+   * Tells 0.5.0 from the releases before it, which state the same version but lack {@code
+   * GetSites}. The call has no request, so gRPC itself ends it, however busy the leader is.
+   *
+   * @param verdict hears why the leader is too old, or OK
+   */
+  static void askRelease(String site, Channel leader, Executor thread, Consumer<Status> verdict) {
+    ClientCall<GetSitesRequest, GetSitesReply> call =
+        leader.newCall(
+            Shards.isSink(site) ? SinkGrpc.getGetSitesMethod() : ZoneGrpc.getGetSitesMethod(),
+            CallOptions.DEFAULT.withExecutor(thread));
+    call.start(
+        new ClientCall.Listener<>() {
+          @Override
+          public void onClose(Status status, Metadata trailers) {
+            verdict.accept(
+                switch (status.getCode()) {
+                  case INTERNAL -> Status.OK;
+                  case UNIMPLEMENTED -> TOO_OLD;
+                  default -> Status.UNAVAILABLE.withDescription("it did not say what it runs");
+                });
+          }
+        },
+        new Metadata());
+    call.halfClose();
+  }
+
+  /** For a replica or a worker, which would otherwise only seem to be cut off. */
+  static void logTooOld(String site) {
+    if (LOGGED.asMap().putIfAbsent(site, true) == null) {
+      LoggerFactory.getLogger(Protocol.class)
+          .warn("Not using {}: {}", site, TOO_OLD.getDescription());
+    }
+  }
+
+  private static int versionIn(Metadata headers) {
+    return requireNonNullElse(Ints.tryParse(nullToEmpty(headers.get(HEADER))), 0);
   }
 
   /** For a replica's calls to any site. */
@@ -90,7 +151,7 @@ public final class Protocol {
   }
 
   private static @Nullable Status refusal(String site, Metadata headers) {
-    int theirs = requireNonNullElse(Ints.tryParse(nullToEmpty(headers.get(HEADER))), 0);
+    int theirs = versionIn(headers);
     if (theirs >= OLDEST) {
       return null;
     }

@@ -87,6 +87,7 @@ class DialOrderTest {
 
   private Attempt<Requests, Replies> attempt(String name, String address) {
     return new Attempt<>(
+        "z01",
         address,
         onReached -> {
           dials.add(name + (zone.addresses.indexOf(address) + 1));

@@ -65,6 +65,11 @@ class GrpcFallbackTest {
   private Attempt<Requests, Replies> dial(String address) {
     dialled.add(address);
     return new Attempt<>(
-        address, _ -> null, SessionGrpc.getOpenMethod(), new EmbeddedChannel().eventLoop(), null);
+        "z01",
+        address,
+        _ -> null,
+        SessionGrpc.getOpenMethod(),
+        new EmbeddedChannel().eventLoop(),
+        null);
   }
 }

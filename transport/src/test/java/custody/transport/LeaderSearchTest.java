@@ -58,6 +58,7 @@ class LeaderSearchTest {
 
   private Attempt<Requests, Replies> neverReaching(Dialer dialer, String address) {
     return new Attempt<>(
+        "z01",
         address,
         _ -> {
           dialled.add(address);

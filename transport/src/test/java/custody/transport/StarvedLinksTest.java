@@ -94,6 +94,6 @@ class StarvedLinksTest {
   @SuppressWarnings("NullAway") // It is never started.
   private Attempt<Requests, Replies> dial(String address) {
     dialled.add(address);
-    return new Attempt<>(address, null, SessionGrpc.getOpenMethod(), null, null);
+    return new Attempt<>("z01", address, null, SessionGrpc.getOpenMethod(), null, null);
   }
 }

@@ -4,7 +4,6 @@ import static custody.client.CustodyClient.await;
 
 import custody.api.Effect;
 import custody.api.Payment;
-import custody.api.PaymentIds;
 import custody.api.SinkJob;
 import custody.cli.ConnectionOptions;
 import custody.cli.Exit;
@@ -79,8 +78,7 @@ public final class PaymentsCommand implements Runnable {
     if (step.getInDoubt()) {
       stepsInDoubt++;
     }
-    // A sink of 0.4.1 gives no ids.
-    List<String> ids = PaymentIds.addedTo(step).getIdsList();
+    List<String> ids = step.getIdsList();
     for (int i = 0; i < ids.size(); i++) {
       Effect effect = step.getEffects(i);
       rows.add(

@@ -20,7 +20,6 @@ import custody.api.Limits;
 import custody.api.Mark;
 import custody.api.Marks;
 import custody.api.Peek;
-import custody.api.Rehearse;
 import custody.api.Shards;
 import custody.api.Start;
 import custody.api.Stop;
@@ -57,7 +56,6 @@ final class RunningJobs {
   private final Shards shards;
   private final FirstWaits firstWaits;
   private final StepWindows windows;
-  private final Rehearsals rehearsals;
   private final List<String> kinds;
   private final Room room;
   private final ZoneReports zone;
@@ -86,7 +84,6 @@ final class RunningJobs {
     this.stepReports = stepReports;
     this.firstWaits = new FirstWaits(shards.count(), alarms);
     this.windows = new StepWindows(room.limitBytes / 8, kinds.size(), shards.count());
-    this.rehearsals = new Rehearsals(room, this::onRehearsed);
   }
 
   KindVersions versionsOf(String kind) {
@@ -105,7 +102,6 @@ final class RunningJobs {
   Inventory.Builder describeKinds(Inventory.Builder inventory, long nowMs) {
     listedToProve.clear();
     kinds.stream().filter(failingKinds::isUnproven).forEach(listedToProve::add);
-    listedToProve.forEach(kind -> inventory.putUnprovenKinds(kind, rehearsals.countEnded(kind)));
     return inventory
         .addAllFailingKinds(failingKinds.list(nowMs, runs.values()))
         .addAllKindsToProve(listedToProve)
@@ -119,19 +115,6 @@ final class RunningJobs {
     if (listedToProve.remove(kind)) {
       zone.sendInventory();
     }
-  }
-
-  void rehearse(Rehearse order) {
-    if (kinds.contains(order.getKind())) {
-      rehearsals.begin(order, versionsOf(order.getKind()));
-    }
-  }
-
-  private void onRehearsed(String kind, boolean hasPassed) {
-    if (hasPassed) {
-      failingKinds.onConfirmed(kind);
-    }
-    zone.sendInventory();
   }
 
   void onWallClock(long wallMs, long nowMs) {
@@ -160,7 +143,6 @@ final class RunningJobs {
   List<Task> poll(long nowMs) {
     var tasks = new ArrayList<>(admitted);
     admitted.clear();
-    rehearsals.moveTasksTo(tasks);
     windows.admit(sinks, run -> tasks.add(new Task(run, room)));
     checkpoints.offer(zone, nowMs);
     return tasks;
@@ -324,10 +306,7 @@ final class RunningJobs {
 
   void onComputed(Computed computed, long nowMs) {
     RunningJob run = computed.task().run;
-    if (rehearsals.has(run)) {
-      rehearsals.onComputed(computed);
-      return;
-    } else if (run.phase != Phase.COMPUTING) {
+    if (run.phase != Phase.COMPUTING) {
       return;
     }
     switch (computed) {

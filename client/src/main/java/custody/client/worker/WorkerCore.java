@@ -150,9 +150,8 @@ public final class WorkerCore {
         case WAKE -> runs.onWake(order.getWake(), nowMs);
         case QUERY -> onQuery(order.getQuery());
         case PEEK -> runs.peek(order.getPeek(), nowMs);
-        case REHEARSE -> runs.rehearse(order.getRehearse());
         case STORED -> runs.onStored(order.getStored());
-        case ORDER_NOT_SET -> {}
+        case REHEARSE, ORDER_NOT_SET -> {}
       }
     }
     if (orders.getSendInventory()) {

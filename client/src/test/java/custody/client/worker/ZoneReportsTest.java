@@ -2,7 +2,6 @@ package custody.client.worker;
 
 import static java.time.Duration.ofDays;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.entry;
 import static org.assertj.core.api.Assertions.tuple;
 
 import com.google.protobuf.ByteString;
@@ -11,7 +10,6 @@ import custody.api.Inventory;
 import custody.api.JobReport;
 import custody.api.Limits;
 import custody.api.Order;
-import custody.api.Rehearse;
 import custody.api.WorkerReport;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -56,32 +54,6 @@ class ZoneReportsTest {
         .extracting(WorkerReport::getInventory)
         .extracting(Inventory::getCount, Inventory::getComplete, Inventory::getJobsCount)
         .containsExactly(tuple(1L, false, 0), tuple(1L, false, 0), tuple(1L, true, 1));
-  }
-
-  @Test
-  void aLeaderOf041HearsHowEachRehearsalEndsAndNothingIsPaid() {
-    var step = Rehearse.newBuilder().setJob("j").setKind(Counter.KIND);
-    Order rehearse = Order.newBuilder().setRehearse(step).build();
-    bench.job =
-        new ScriptedJob(
-            Counter.KIND,
-            (_, _) -> {
-              throw new NoClassDefFoundError("rates");
-            });
-    bench.order(rehearse);
-    bench.computeAll();
-    assertThat(bench.toZone.getLast().getInventory().getUnprovenKindsMap())
-        .containsExactly(entry(Counter.KIND, 1L));
-
-    bench.job =
-        new ScriptedJob(Counter.KIND, (state, _) -> new Step.Continue(List.of(), state, ofDays(1)));
-    bench.order(rehearse);
-    bench.computeAll();
-
-    Inventory inventory = bench.toZone.getLast().getInventory();
-    assertThat(inventory.getUnprovenKindsMap()).isEmpty();
-    assertThat(inventory.getCount()).isZero();
-    assertThat(bench.toSink).isEmpty();
   }
 
   @Test

@@ -54,7 +54,13 @@ public final class Releases {
 
   /** Reports a site that has yet to come to this release, and cannot do so while it runs. */
   static void checkUpgradable(SiteReport site, List<Problem> problems) {
-    if (site.answered()
+    Optional<ReplicaInfo> tooOld =
+        site.answers().stream().filter(it -> newestFormat(it) < OLDEST_ROLLING_FORMAT).findFirst();
+    if (!site.answered() && tooOld.isPresent()) {
+      problems.add(
+          Problem.Kind.UPGRADE_NEEDS_STOP.saying(
+              "it runs %s, which this release cannot work with. %s", of(tooOld.get()), WAYS_UP));
+    } else if (site.answered()
         && site.format() < OLDEST_ROLLING_FORMAT
         && site.answers().stream().anyMatch(it -> newestFormat(it) < Format.NEWEST.number())) {
       problems.add(

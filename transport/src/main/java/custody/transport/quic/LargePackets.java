@@ -1,7 +1,5 @@
 package custody.transport.quic;
 
-import static java.util.Objects.requireNonNull;
-
 import custody.transport.coded.CodedLink;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelException;
@@ -16,8 +14,8 @@ import org.slf4j.LoggerFactory;
  * fewer headers. QUIC tries the path with one such packet after the handshake.
  */
 final class LargePackets {
-  /** In order of preference. Release 0.4.1 speaks only the second, which has no large shards. */
-  static final List<String> PROTOCOLS = List.of("custody/2", "custody/1");
+  /** Releases before 0.5.0 speak only "custody/1", so their handshakes fail. */
+  static final String PROTOCOL = "custody/2";
 
   /** By their level and number in Linux. */
   private static final List<IntegerUnixChannelOption> MTU_DISCOVER =
@@ -47,8 +45,6 @@ final class LargePackets {
       return false;
     }
     QuicConnectionPathStats path = quic.collectPathStats(0).getNow();
-    return path != null
-        && path.pmtu() >= CodedLink.LARGE_PACKET_BYTES
-        && PROTOCOLS.getFirst().equals(requireNonNull(quic.sslEngine()).getApplicationProtocol());
+    return path != null && path.pmtu() >= CodedLink.LARGE_PACKET_BYTES;
   }
 }

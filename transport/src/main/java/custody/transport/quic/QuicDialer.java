@@ -82,7 +82,7 @@ public final class QuicDialer implements AutoCloseable {
         .keyManager(keys, null)
         .trustManager(trust)
         .endpointIdentificationAlgorithm(null)
-        .applicationProtocols(LargePackets.PROTOCOLS.toArray(String[]::new))
+        .applicationProtocols(LargePackets.PROTOCOL)
         .build();
   }
 

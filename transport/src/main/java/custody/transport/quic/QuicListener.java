@@ -72,7 +72,7 @@ public final class QuicListener implements AutoCloseable {
                 QuicSslContextBuilder.forServer(keys, null)
                     .trustManager(trust)
                     .clientAuth(ClientAuth.REQUIRE)
-                    .applicationProtocols(LargePackets.PROTOCOLS.toArray(String[]::new))
+                    .applicationProtocols(LargePackets.PROTOCOL)
                     .build())
             .option(ChannelOption.ALLOCATOR, buffers)
             .handler(new Accept());
