@@ -1,5 +1,6 @@
 package custody.client.audit;
 
+import com.google.common.collect.Comparators;
 import custody.api.CustodyRecord;
 import java.time.Instant;
 import java.util.List;
@@ -18,6 +19,13 @@ public record Dates(Instant earliest, @Nullable Instant latest) {
         records.stream().mapToLong(CustodyRecord::getTimeMs).summaryStatistics();
     return new Dates(
         Instant.ofEpochMilli(ms.getMin()), goesOn ? null : Instant.ofEpochMilli(ms.getMax()));
+  }
+
+  /** The time that this and the other span together. */
+  Dates and(Dates other) {
+    return new Dates(
+        Comparators.min(earliest, other.earliest),
+        latest == null || other.latest == null ? null : Comparators.max(latest, other.latest));
   }
 
   /** Whether it begins before {@code end}, and ends after {@code start}. */

@@ -1,9 +1,10 @@
 package custody.client.audit;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.protobuf.ByteString;
 import custody.api.CustodyRecord;
 import custody.api.Head;
-import custody.api.Limits;
 import custody.lineage.CertifiedRecord;
 import java.io.IOException;
 import java.io.Writer;
@@ -166,16 +167,16 @@ public record Lineage(
   public List<Whereabouts> knownDuring(Instant start, Instant end) {
     List<CustodyRecord> chain = chain();
     var places = new ArrayList<Whereabouts>();
+    List<Dates> written = lifetime.whenWritten(chain);
     for (int i = 0; i < chain.size(); i++) {
-      boolean isLast = i == chain.size() - 1;
-      var dated = new ArrayList<>(chain.subList(i, isLast ? i + 1 : i + 2));
-      dated.addAll(dated.stream().map(it -> lifetime.widen(it, Limits.DATES_AGREE_MS)).toList());
-      if (Dates.of(dated, isLast).overlap(start, end)) {
+      Dates began = written.get(i);
+      Dates lasted =
+          i + 1 < chain.size() ? began.and(written.get(i + 1)) : new Dates(began.earliest(), null);
+      if (lasted.overlap(start, end)) {
         places.add(Whereabouts.after(chain.get(i)));
       }
     }
-    // Only the sink's clock puts its Create before the end, so it may not have existed.
-    if (!places.isEmpty() && !Dates.of(chain, /* goesOn= */ true).overlap(start, end)) {
+    if (!places.isEmpty() && !end.isAfter(requireNonNull(written.getFirst().latest()))) {
       places.addFirst(Whereabouts.NOT_CREATED);
     }
     return places.isEmpty() ? List.of(Whereabouts.NOT_CREATED) : places;

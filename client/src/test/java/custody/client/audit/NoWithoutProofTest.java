@@ -30,7 +30,6 @@ import custody.api.Request;
 import custody.api.SinkJob;
 import custody.api.Site;
 import custody.api.ZoneInfo;
-import custody.knownbug.KnownBug;
 import custody.lineage.CertifiedRecord;
 import custody.lineage.Ed25519;
 import custody.lineage.HashedRecord;
@@ -210,7 +209,6 @@ class NoWithoutProofTest {
   }
 
   @Test
-  @KnownBug(value = "where-misses-half-of-the-sinks-dates", failsWith = "between the two dates")
   void aCreateThatIsDatedTooEarlyGivesNoSureAnswer() {
     atSink.setReservedMs(4 * DAY);
     write(2 * DAY, "z1", CREATE, "");
@@ -221,6 +219,44 @@ class NoWithoutProofTest {
     assertThat(catchThrowable(() -> lineage.at(time(3 * DAY))))
         .as("between the two dates")
         .hasMessageContaining("disagree");
+  }
+
+  @Test
+  void norDoesASealOfTheSameSlowZone() {
+    atSink.setReservedMs(4 * DAY);
+    write(DAY, "z1", CREATE, "");
+    move(2 * DAY, "z1", 5 * DAY, "z2");
+    confirm();
+    Lineage lineage = auditor.lineage("a");
+
+    assertThat(lineage.during(time(4 * DAY + 1), time(4 * DAY + 2)))
+        .map(Whereabouts::state)
+        .containsExactly(Whereabouts.State.HELD, Whereabouts.State.IN_TRANSIT);
+    assertThat(lineage.at(time(6 * DAY)).zone()).isEqualTo("z2");
+  }
+
+  @Test
+  void norDoesASlowZoneThatTheJobOnlyPassedThrough() {
+    write(DAY, "z1", CREATE, "");
+    move(4 * DAY, "z1", 2 * DAY, "z2");
+    move(3 * DAY, "z2", 5 * DAY, "z3");
+    confirm();
+
+    assertThatThrownBy(() -> auditor.lineage("a").at(time(4 * DAY + 1)))
+        .hasMessageContaining("disagree");
+  }
+
+  @Test
+  void norDoesARetireThatIsDatedTooLate() {
+    atSink.setReservedMs(DAY).setRetiredMs(4 * DAY);
+    write(DAY, "z1", CREATE, "");
+    write(6 * DAY, "z1", RecordType.RETIRE, "");
+    confirm();
+    Lineage lineage = auditor.lineage("a");
+
+    assertThatThrownBy(() -> lineage.at(time(5 * DAY))).hasMessageContaining("disagree");
+    assertThat(lineage.at(time(3 * DAY)).state()).isEqualTo(Whereabouts.State.HELD);
+    assertThat(lineage.at(time(7 * DAY)).state()).isEqualTo(Whereabouts.State.RETIRED);
   }
 
   @Test
