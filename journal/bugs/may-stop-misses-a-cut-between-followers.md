@@ -12,4 +12,6 @@
 
 **Cost.** None measured. A replica of 0.5.0 reports nothing, and counts as in touch.
 
-**What stays.** `status` does not warn of such a cut, and `replica remove` does not look for one. Nothing checks that a follower could reach the other sites as leader.
+**The same mistake elsewhere.** `status`, `/readyz` and `replica remove` did not look for such a cut. All four now go by `Fitness`. A follower cannot tell a cut from a stopped replica, so its `/readyz` then asks the leader whom that hears. `HealthTest` and `KilledChangesTest.noReplicaIsRemovedIf…` test these.
+
+**What stays.** Nothing checks that a follower could reach the other sites as leader.

@@ -36,6 +36,17 @@ public record RosterChange(SiteChange change, boolean acceptsRisk) {
 
   /** The revoked keys' past signatures then count for nothing either. */
   public Outcome apply(List<String> revoked) {
+    Outcome own = installNewest(revoked);
+    List<String> told = change.tellOthers(List.of());
+    // The sink waits for the zones, so a failure should name one of those.
+    told.stream()
+        .sorted(Comparator.comparing(Shards::isSink))
+        .forEach(site -> awaitAt(site, own.roster()));
+    return new Outcome(own.before(), own.roster(), told, own.unasked());
+  }
+
+  /** The zone's own part, which tells no other site. */
+  Outcome installNewest(List<String> revoked) {
     Site zone = change.description();
     revoked.forEach(key -> checkOwner(zone, key));
     Site revoking = zone.toBuilder().addAllRevokedKeys(revoked).build();
@@ -75,12 +86,7 @@ public record RosterChange(SiteChange change, boolean acceptsRisk) {
             ? before
             : Rotation.nextRoster(change.directory(), before.version(), keys);
     install(zone, roster, revoked);
-    List<String> told = change.tellOthers(List.of());
-    // The sink waits for the zones, so a failure should name one of those.
-    told.stream()
-        .sorted(Comparator.comparing(Shards::isSink))
-        .forEach(site -> awaitAt(site, roster));
-    return new Outcome(before, roster, told, unasked);
+    return new Outcome(before, roster, List.of(), unasked);
   }
 
   /** The usual mistake is refused before anything is sent or written. */

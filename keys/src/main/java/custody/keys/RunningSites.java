@@ -45,6 +45,9 @@ public interface RunningSites {
   /** Returns once each listener has stored it. */
   void tell(List<String> listeners, Site site);
 
+  /** Like {@link #tell}, but returns the listeners that did not store it. */
+  List<String> offer(List<String> listeners, Site site);
+
   /** Returns the time, in milliseconds, of the zone's latest record. */
   long install(Roster roster, boolean acceptsRisk);
 

@@ -2,8 +2,11 @@ package custody.keys;
 
 import static java.util.stream.Collectors.partitioningBy;
 
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Sets;
+import custody.api.Fitness;
 import custody.api.Member;
+import custody.api.ReplicaInfo;
 import custody.api.Shards;
 import custody.api.Site;
 import custody.lineage.Descriptions;
@@ -11,11 +14,14 @@ import custody.transport.Pem;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.cert.CertificateException;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
 
 /**
  * Puts into force what a site's directory says. No step is skipped because an earlier run seems to
@@ -34,6 +40,19 @@ public record SiteChange(Path directory, RunningSites sites) {
 
   /** Makes the replicas and the roster match the description. */
   public Applied apply() {
+    applyReplicas();
+    if (isSink()) {
+      return new Applied(tellOthers(List.of()), List.of());
+    }
+    RosterChange.Outcome roster = new RosterChange(this).apply(List.of());
+    return new Applied(roster.told(), roster.unasked());
+  }
+
+  private boolean isSink() {
+    return Shards.isSink(description().getName());
+  }
+
+  private void applyReplicas() {
     publishSpentNumbers();
     Site newcomers = newcomers();
     tellItself();
@@ -44,11 +63,6 @@ public record SiteChange(Path directory, RunningSites sites) {
             .map(replica ->
                 "replica %d %s. Run this again once it has caught up."
                     .formatted(replica.number(), replica.obstacle())));
-    if (Shards.isSink(newcomers.getName())) {
-      return new Applied(tellOthers(List.of()), List.of());
-    }
-    RosterChange.Outcome roster = new RosterChange(this).apply(List.of());
-    return new Applied(roster.told(), roster.unasked());
   }
 
   /** A description that 0.2.0 could read does not show which replicas that release removed. */
@@ -114,6 +128,7 @@ public record SiteChange(Path directory, RunningSites sites) {
     // Before anything is signed, so that the operator can still take out the newcomer instead.
     awaitRunning(only(newcomers(), member -> !numbers.contains(member.getNumber())));
     Site present = sites.description(site.getName());
+    requireFit(staying, present);
     Map<Boolean, List<RunningSites.Replica>> byLeaving =
         sites.askReplicas(present).stream()
             .filter(replica -> replica.obstacle().isEmpty())
@@ -121,30 +136,73 @@ public record SiteChange(Path directory, RunningSites sites) {
     List<Integer> serving =
         byLeaving.getOrDefault(true, List.of()).stream().map(RunningSites.Replica::number).toList();
     boolean majorityStays =
-        2 * countAble(present, byLeaving.getOrDefault(false, List.of()))
-            > present.getReplicasCount();
+        Fitness.couldElect(
+            able(present, byLeaving.getOrDefault(false, List.of())), present.getReplicasCount());
     if (serving.isEmpty() || (serving.size() == 1 && majorityStays)) {
       return removeAtOnce(numbers);
     }
     // A site follows its description by itself, but its roster and the other sites wait for this
     // command. So the newcomers join first, and no step leaves either without a majority.
-    Applied applied = removeAtOnce(Sets.difference(numbers, Set.copyOf(serving)));
-    for (int number : serving) {
-      applied = removeAtOnce(Set.of(number));
+    var silentZones = new ArrayList<String>();
+    removeOnTheWay(Sets.difference(numbers, Set.copyOf(serving)), silentZones);
+    for (int number : serving.subList(0, serving.size() - 1)) {
+      removeOnTheWay(Set.of(number), silentZones);
     }
-    return applied;
+    return removeAtOnce(Set.of(serving.getLast()));
+  }
+
+  /** A newcomer need only run, since it catches up before any serving replica leaves. */
+  private void requireFit(Site staying, Site present) {
+    Supplier<Boolean> areFit =
+        () -> {
+          List<ReplicaInfo> all = answers(sites.askReplicas(description()));
+          List<ReplicaInfo> leaders =
+              all.stream().filter(it -> it.getRole() == ReplicaInfo.Role.LEADER).toList();
+          List<ReplicaInfo> fit =
+              all.stream()
+                  .filter(it -> lists(staying, it))
+                  .filter(it ->
+                      !lists(present, it) || Fitness.keepsUp(it, Iterables.getFirst(leaders, it)))
+                  .toList();
+          return Fitness.couldElect(fit, staying.getReplicasCount());
+        };
+    if (!sites.poll(areFit, Boolean::booleanValue)) {
+      throw new ChangeException(
+          "the other replicas of %1$s could not elect a leader, since too few keep up and reach each other. See `custody status %1$s`",
+          staying.getName());
+    }
+  }
+
+  private static boolean lists(Site site, ReplicaInfo replica) {
+    return site.getReplicasList().stream().anyMatch(it -> it.getNumber() == replica.getNumber());
+  }
+
+  private static List<ReplicaInfo> answers(List<RunningSites.Replica> replicas) {
+    return replicas.stream().flatMap(it -> Stream.ofNullable(it.info())).toList();
   }
 
   /** In a zone, only those that can sign with a key of the roster. */
-  private long countAble(Site site, List<RunningSites.Replica> serving) {
-    if (Shards.isSink(site.getName())) {
-      return serving.size();
+  private List<ReplicaInfo> able(Site site, List<RunningSites.Replica> serving) {
+    if (isSink()) {
+      return answers(serving);
     }
     List<String> keys = sites.roster(site.getName()).keys();
-    return serving.stream()
-        .map(RunningSites.Replica::info)
-        .filter(info -> info != null && !Collections.disjoint(keys, info.getSigningKeysList()))
-        .count();
+    return answers(serving).stream()
+        .filter(info -> !Collections.disjoint(keys, info.getSigningKeysList()))
+        .toList();
+  }
+
+  /** A step before the last. It goes on past zones that are down, which learn from the others. */
+  private void removeOnTheWay(Set<Integer> numbers, List<String> silentZones) {
+    SiteKeys.removeReplicas(directory, numbers);
+    applyReplicas();
+    if (!isSink()) {
+      var _ = new RosterChange(this).installNewest(List.of());
+    }
+    Map<Boolean, List<String>> byBeingSink =
+        others(silentZones).stream().collect(partitioningBy(Shards::isSink));
+    sites.tell(byBeingSink.getOrDefault(true, List.of()), description());
+    silentZones.addAll(sites.offer(byBeingSink.getOrDefault(false, List.of()), description()));
   }
 
   private Applied removeAtOnce(Set<Integer> numbers) {
@@ -174,13 +232,16 @@ public record SiteChange(Path directory, RunningSites sites) {
 
   /** Returns the sites that were told. */
   List<String> tellOthers(List<String> except) {
-    Site site = description();
-    List<String> others =
-        sites.names().stream()
-            .filter(name -> !name.equals(site.getName()) && !except.contains(name))
-            .toList();
-    sites.tell(others, site);
+    List<String> others = others(except);
+    sites.tell(others, description());
     return others;
+  }
+
+  private List<String> others(List<String> except) {
+    String own = description().getName();
+    return sites.names().stream()
+        .filter(name -> !name.equals(own) && !except.contains(name))
+        .toList();
   }
 
   private Site newcomers() {

@@ -9,7 +9,6 @@ import custody.api.Member;
 import custody.api.ReplicaInfo;
 import custody.api.Site;
 import custody.api.WorkerInfo;
-import custody.knownbug.KnownBug;
 import custody.lineage.Authorities;
 import custody.lineage.Descriptions;
 import custody.lineage.Roster;
@@ -187,7 +186,6 @@ class KilledChangesTest {
   }
 
   @Test
-  @KnownBug(value = "stopped-zone-blocks-a-replica-removal", failsWith = "the replicas in force")
   void aStoppedZoneHoldsUpNoRemoval() {
     var sites = new FakeSites(home.resolve("z01"), 0);
     SiteKeys.addReplicas(sites.zone, List.of("d:1", "e:1", "f:1"));
@@ -201,6 +199,19 @@ class KilledChangesTest {
         .map(Member::getNumber)
         .as("the replicas in force")
         .containsExactly(4, 5, 6);
+  }
+
+  @Test
+  void noReplicaIsRemovedIfThoseThatStayCannotReachEachOther() {
+    var sites = new FakeSites(home.resolve("z01"), 0);
+    SiteKeys.addReplicas(sites.zone, List.of("d:1"));
+    sites.run(SiteChange::apply);
+    sites.unheard = Map.of(2, List.of(3, 4), 3, List.of(2, 4));
+
+    assertThatThrownBy(() -> sites.run(change -> change.remove(Set.of(1))))
+        .hasMessageContaining("could not elect a leader");
+
+    assertThat(sites.description("z01").getReplicasCount()).isEqualTo(4);
   }
 
   @Test
@@ -532,6 +543,7 @@ class KilledChangesTest {
     Runnable afterWrite = () -> {};
     Set<Integer> dead = Set.of();
     Set<String> stopped = Set.of();
+    Map<Integer, List<Integer>> unheard = Map.of();
     List<WorkerInfo> workers = List.of();
 
     /** For how many more answers the token of replica 1 is silent. */
@@ -627,6 +639,12 @@ class KilledChangesTest {
     }
 
     @Override
+    public List<String> offer(List<String> listeners, Site site) {
+      tell(listeners.stream().filter(it -> !stopped.contains(it)).toList(), site);
+      return listeners.stream().filter(stopped::contains).toList();
+    }
+
+    @Override
     public long install(Roster next, boolean acceptsRisk) {
       if (refusesRosters) {
         throw new ChangeException("refused");
@@ -655,11 +673,18 @@ class KilledChangesTest {
       }
       List<String> keys = SigningKeys.list(new SiteDirectory(zone).replica(number));
       if (number == 1 && silentAnswers-- > 0) {
-        var silent = said.toBuilder().setSigningProblem("no answer");
+        var silent = said.toBuilder().setNumber(number).setSigningProblem("no answer");
         silent.addSigningKeys(keys.getFirst()).addKeysOnTrial(keys.getLast());
         return new Replica(number, silent.build(), "");
       }
-      return new Replica(number, said.toBuilder().addAllSigningKeys(keys).build(), "");
+      return new Replica(
+          number,
+          said.toBuilder()
+              .setNumber(number)
+              .addAllUnheard(unheard.getOrDefault(number, List.of()))
+              .addAllSigningKeys(keys)
+              .build(),
+          "");
     }
 
     @Override

@@ -3,6 +3,7 @@ package custody.server;
 import com.google.common.base.Ticker;
 import custody.api.Caller;
 import custody.api.ExpiringCertificate;
+import custody.api.Fitness;
 import custody.api.ReplicaInfo;
 import custody.api.Reply;
 import custody.api.Request;
@@ -125,6 +126,18 @@ final class Front implements Backend {
   @Override
   public List<ReplicaReport> survey(ReplicaInfo own) {
     return new SiteSurvey(dialer, site()).ask(own);
+  }
+
+  /** Only the leader can tell whether a replica that this one does not hear is running. */
+  @Override
+  public boolean isReady(ReplicaInfo own) {
+    if (!Backend.super.isReady(own)) {
+      return false;
+    } else if (own.getRole() == ReplicaInfo.Role.LEADER || own.getUnheardCount() == 0) {
+      return true;
+    }
+    ReplicaInfo leader = new SiteSurvey(dialer, site()).askLeaderOf(own);
+    return leader == null || !Fitness.isCutOff(own, leader, site());
   }
 
   @Override

@@ -86,7 +86,7 @@ public final class Server implements AutoCloseable {
   /** Whether it leads, or follows a leader. */
   public boolean isReady() {
     Front front = served;
-    return front != null && HttpFront.isReady(front.replica());
+    return front != null && front.isReady(front.replica());
   }
 
   /** Until then it serves as usual, but says that its moves cost more than they will. */

@@ -13,6 +13,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.function.Function;
 import java.util.stream.Gatherers;
+import org.jspecify.annotations.Nullable;
 
 /** Asks a replica's siblings what {@code custody status} would ask them. */
 record SiteSurvey(Dialer dialer, Site site) {
@@ -25,6 +26,15 @@ record SiteSurvey(Dialer dialer, Site site) {
   List<ReplicaReport> ask(ReplicaInfo self) {
     return ofEach(it ->
         it.getNumber() == self.getNumber() ? ReplicaReport.answered(it, self) : ask(it, GLANCE));
+  }
+
+  /** Null if it does not answer well within a probe's usual timeout. */
+  @Nullable ReplicaInfo askLeaderOf(ReplicaInfo self) {
+    return site.getReplicasList().stream()
+        .filter(it -> it.getAddress().equals(self.getLeader()))
+        .findFirst()
+        .map(it -> ask(it, Duration.ofMillis(700)).info())
+        .orElse(null);
   }
 
   /** Asks this replica too, and waits longer. */

@@ -1,5 +1,6 @@
 package custody.cli.site;
 
+import com.google.common.collect.Maps;
 import custody.api.Shards;
 import custody.api.Site;
 import custody.api.WorkerInfo;
@@ -108,6 +109,15 @@ final class CalledSites implements RunningSites, AutoCloseable {
   @Override
   public void tell(List<String> listeners, Site site) {
     var _ = Announcement.to(listeners, client, site);
+  }
+
+  @Override
+  public List<String> offer(List<String> listeners, Site site) {
+    var stored =
+        Maps.toMap(
+            listeners,
+            it -> Announcement.tell(client, it, site).handle((_, failure) -> failure == null));
+    return List.copyOf(Maps.filterValues(stored, it -> !it.join()).keySet());
   }
 
   @Override

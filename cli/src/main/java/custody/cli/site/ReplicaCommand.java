@@ -7,11 +7,14 @@ import custody.api.Member;
 import custody.api.ReplicaInfo;
 import custody.api.Site;
 import custody.cli.ConnectionOptions;
+import custody.cli.Errors;
 import custody.cli.Failure;
 import custody.cli.Sites;
 import custody.cli.Text;
 import custody.cli.output.Output;
 import custody.client.CustodyClient;
+import custody.client.CustodyException;
+import custody.keys.ChangeException;
 import custody.keys.SiteChange;
 import custody.keys.SiteDirectory;
 import custody.keys.SiteKeys;
@@ -89,7 +92,31 @@ public final class ReplicaCommand {
               paramLabel = "NUMBER",
               description = "As in `custody status SITE`.")
           Set<Integer> numbers) {
-    sayReplicas(own, own.change(change -> change.remove(numbers)));
+    sayReplicas(own, own.change(change -> remove(change, own.name, numbers)));
+  }
+
+  private static SiteChange.Applied remove(SiteChange change, String site, Set<Integer> numbers) {
+    try {
+      return change.remove(numbers);
+    } catch (Failure | CustodyException | ChangeException e) {
+      throw Errors.explain(e).advising("%s", whichMayStop(change, site, numbers));
+    }
+  }
+
+  private static String whichMayStop(SiteChange change, String site, Set<Integer> numbers) {
+    try {
+      String left =
+          change.sites().description(site).getReplicasList().stream()
+              .map(Member::getNumber)
+              .filter(numbers::contains)
+              .map(String::valueOf)
+              .collect(joining(", "));
+      return left.isEmpty()
+          ? "%s itself no longer lists those replicas".formatted(site)
+          : "%s still counts on the replicas %s. Do not stop them".formatted(site, left);
+    } catch (CustodyException _) {
+      return "Stop no replica until this command succeeds";
+    }
   }
 
   private static void sayReplicas(OwnSite own, SiteChange.Applied applied) {

@@ -9,6 +9,7 @@ import static custody.server.health.Problem.Kind.REPLICA_DOWN;
 import static custody.server.health.Problem.Kind.REPLICA_WAITING;
 
 import custody.api.ExpiringCertificate;
+import custody.api.Fitness;
 import custody.api.ReplicaInfo;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -37,8 +38,19 @@ public final class ReplicaProblems {
       problems.add(unanswered(site, outages));
     } else if (serving < all && serving <= all / 2 + 1) {
       problems.add(
-          NO_SPARE.saying(
-              "%d of its %d replicas serve, so one more failure stops it", serving, all));
+          serving > all / 2
+              ? NO_SPARE.saying(
+                  "%d of its %d replicas serve, so one more failure stops it", serving, all)
+              : NO_SPARE.saying(
+                  "only %d of its %d replicas are ready, so it has none to spare", serving, all));
+    } else if (all > 2) {
+      site.replicas().stream()
+          .filter(it -> it.leads() && !couldElectWithout(it.number(), site))
+          .forEach(leader ->
+              problems.add(
+                  NO_SPARE.saying(
+                      "its followers cannot reach each other, so it stops if replica %d does. Check the links between them",
+                      leader.number())));
     }
   }
 
@@ -55,29 +67,21 @@ public final class ReplicaProblems {
     return problems;
   }
 
-  /** Followers that each reach the leader may not reach each other. */
   private static void checkElectsWithout(int number, SiteReport site, List<Problem> problems) {
-    List<ReplicaInfo> rest =
-        site.answers().stream().filter(it -> it.getNumber() != number).toList();
     int all = site.replicas().size();
     if (all - 1 <= all / 2) {
       problems.add(NO_SPARE.saying("a site of fewer than three replicas needs them all"));
-    } else if (rest.stream()
-        .noneMatch(one -> rest.stream().filter(it -> areInTouch(one, it)).count() > all / 2)) {
+    } else if (!couldElectWithout(number, site)) {
       problems.add(
           NO_SPARE.saying(
               "no other replica is in touch with enough of the rest to lead. Check the links between them"));
     }
   }
 
-  private static boolean areInTouch(ReplicaInfo one, ReplicaInfo other) {
-    return !one.getUnheardList().contains(other.getNumber())
-        && !other.getUnheardList().contains(one.getNumber());
-  }
-
-  /** Whether the site would have to wait for it, by the word of its leader or of itself. */
-  public static boolean isCatchingUp(ReplicaInfo replica, ReplicaInfo judge) {
-    return judge.getStragglersList().contains(replica.getNumber()) || replica.getUnnoted();
+  private static boolean couldElectWithout(int number, SiteReport site) {
+    List<ReplicaInfo> rest =
+        site.answers().stream().filter(it -> it.getNumber() != number).toList();
+    return Fitness.couldElect(rest, site.replicas().size());
   }
 
   private static boolean checkServes(
@@ -110,7 +114,7 @@ public final class ReplicaProblems {
           REPLICA_WAITING.saying(
               "replica %d runs, but %s. Check its links to the others",
               number, suspended ? "is suspended for its silence" : "hears no leader"));
-    } else if (leaders.stream().anyMatch(leader -> isCatchingUp(info, leader))) {
+    } else if (leaders.stream().anyMatch(leader -> Fitness.isCatchingUp(info, leader))) {
       problems.add(
           REPLICA_WAITING.saying(
               "replica %d has yet to catch up with its leader. If that lasts, check its disk and its links",

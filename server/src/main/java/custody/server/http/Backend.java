@@ -1,6 +1,7 @@
 package custody.server.http;
 
 import custody.api.Caller;
+import custody.api.Fitness;
 import custody.api.ReplicaInfo;
 import custody.api.Reply;
 import custody.api.Request;
@@ -37,4 +38,9 @@ public interface Backend {
 
   /** Asks the site's other replicas for the same. Blocks. */
   List<ReplicaReport> survey(ReplicaInfo self);
+
+  /** Whether it could serve if another replica were restarted. It may block for a moment. */
+  default boolean isReady(ReplicaInfo own) {
+    return Fitness.keepsUp(own, /* judge= */ own);
+  }
 }

@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 
 import custody.api.Caller;
 import custody.api.ReplicaInfo;
-import custody.server.health.ReplicaProblems;
 import custody.transport.Addresses;
 import custody.transport.Credentials;
 import custody.transport.Denials;
@@ -54,14 +53,6 @@ public final class HttpFront implements HttpListener.Handler {
     }
   }
 
-  /** Whether it leads or keeps up with a leader, so that another replica may be restarted. */
-  public static boolean isReady(ReplicaInfo replica) {
-    boolean follows =
-        replica.getRole() == ReplicaInfo.Role.FOLLOWER && !replica.getLeader().isEmpty();
-    return (follows || replica.getRole() == ReplicaInfo.Role.LEADER)
-        && !ReplicaProblems.isCatchingUp(replica, /* judge= */ replica);
-  }
-
   @Override
   public Response answer(HttpCall call) throws IOException, InterruptedException {
     try {
@@ -87,6 +78,7 @@ public final class HttpFront implements HttpListener.Handler {
   }
 
   private Response readiness(ReplicaInfo replica) {
-    return Response.json(replica).withStatus(isReady(replica) && !backend.isHung() ? 200 : 503);
+    return Response.json(replica)
+        .withStatus(backend.isReady(replica) && !backend.isHung() ? 200 : 503);
   }
 }

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import custody.api.Alarm;
 import custody.api.DrainInfo;
 import custody.api.ExpiringCertificate;
+import custody.api.Fitness;
 import custody.api.LinkInfo;
 import custody.api.Member;
 import custody.api.Protection;
@@ -20,7 +21,6 @@ import custody.core.Format;
 import custody.keys.SigningKeys;
 import custody.keys.SiteKeys;
 import custody.server.health.Problem.Kind;
-import custody.server.http.HttpFront;
 import custody.transport.Protocol;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -85,7 +85,7 @@ class HealthTest {
   void aFollowerThatHearsThatItIsBehindIsNotReady() {
     replica(2).setLeader("a:1").addStragglers(2);
 
-    assertThat(HttpFront.isReady(replica(2).build())).isFalse();
+    assertThat(Fitness.keepsUp(replica(2).build(), replica(2).build())).isFalse();
   }
 
   @Test
@@ -95,16 +95,28 @@ class HealthTest {
     assertThat(obstaclesToStopping(1)).singleElement().asString().contains("in touch with enough");
     assertThat(obstaclesToStopping(2)).isEmpty();
     assertThat(obstaclesToStopping(3)).isEmpty();
+    assertKinds(Kind.NO_SPARE);
+  }
+
+  @Test
+  void aFollowerIsUnreadyIfItIsCutOffFromAnotherButNotIfThatIsDown() {
+    replica(2).addUnheard(3);
+    Site members = zone.getSite();
+    assertThat(Fitness.isCutOff(replica(2).build(), replica(1).build(), members)).isTrue();
+
+    replica(1).addUnheard(3);
+
+    assertThat(Fitness.isCutOff(replica(2).build(), replica(1).build(), members)).isFalse();
   }
 
   @Test
   void aFollowerWhoseStartIsNotLoggedIsNeitherReadyNorASpare() {
     replica(2).setLeader("a:1");
-    assertThat(HttpFront.isReady(replica(2).build())).isTrue();
+    assertThat(Fitness.keepsUp(replica(2).build(), replica(2).build())).isTrue();
 
     replica(2).setUnnoted(true);
 
-    assertThat(HttpFront.isReady(replica(2).build())).isFalse();
+    assertThat(Fitness.keepsUp(replica(2).build(), replica(2).build())).isFalse();
     assertKinds(Kind.REPLICA_WAITING, Kind.NO_SPARE);
   }
 
