@@ -12,4 +12,20 @@ A deadline by the sink's clock was rejected. It cannot know of a Ctrl-C.
 
 **Tests.** `ExpiredCallsTest.anInstructionThatMayStillReachTheSinkIsShownAsItsJobsProblem`, and `TransfersIT.aCreateThatIsStillWaitingWhenItsClientIsClosedDoesNotBegin`.
 
-**What is left.** After a heal, the zone may hear the sink on a new connection before the kernel has delivered what was written to the old one.
+## The second fix
+
+That left three gaps, all found by reading:
+
+| Gap | Fix |
+| --- | --- |
+| After a heal or an election, the zone could hear the sink before an old connection had delivered its instruction | Instructions and skips carry a fencing token from the sink's leader. A look at the job replaces it, so a late copy is turned away (rule J8, `ShardLooks` and `InboxTokens`) |
+| `job show` read the sink, and then the zone. An instruction that landed between the two showed in neither | It reads the sink again after the zone. `job history` looks first too |
+| A killed command's call could come out of a cut link to the zone, before its timeout | A stream that has been silent must show that its caller is there, before it changes a job that was looked at since (`RecentLooks`). Ctrl-C also prints that a call may yet act |
+
+A new token at every look would be simpler, but someone who polls a job faster than the round trip would then starve its sender. So a look replaces the token only in a new term, or after a caller has given up.
+
+**Tests.** `ExpiredCallsTest.anInstructionThatArrivesAfterItsCallerHasLookedIsTurnedAway`, and `SenderIT.aCallThatComesOutOfASilentLink…`.
+
+**Cost.** `job show` makes four calls, and not two. The first look in a term can delay the instructions that are on their way by about half a second.
+
+**What stays.** A sink or an earlier leader of 0.5.0 uses no token, so until both are upgraded only the first fix holds. A call of a command that got SIGKILL can still act until its timeout if it creates a job, or if its link was slow but never silent.

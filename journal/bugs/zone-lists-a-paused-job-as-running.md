@@ -11,3 +11,11 @@
 **Test.** `UnknownAnswersTest.aZonesListAsksTheSinkForPauses`.
 
 **Cost.** One more call for each 1,000 jobs.
+
+## A zone's own API
+
+`GetJob` and `ListJobs` still gave such a job as `RUNNING`. The zone now asks the sink, and answers `WAITING` with `paused`, or sets `sink_problem` within 2 s. `ExpiredCallsTest.aZoneCallsNoPausedJobRunning` tests that. It costs a round trip to the sink, which `without_sink` spares.
+
+A new status `PAUSED` was rejected. An auditor of 0.5.0 would read it as "not held", and accuse the zone.
+
+A zone's count `running` still includes paused jobs, so every page calls it "started". An exact count needs the pause in each job's row at the zone, and so a new format.

@@ -8,6 +8,7 @@ A fourth found `OldFilesTest`, `SilentZoneTest`, `SendAheadTest`, `RunbookIT` an
 
 | Test | What it expects now |
 | --- | --- |
+| `ExpiredCallsTest.anInstructionThatMayStillReach…` | Only a cut makes the instruction a problem. With the sink in reach, a new test requires that it is never accepted |
 | `LiveJobTest.whileTheStorage…` | No history is shown that the off-site log lacks |
 | `StandbyCopiesTest.aHolderThatCannotCopy…` | The last copies stay. Only a copy that a rule bars goes after two minutes. `LAST_COPY_KEPT` lost its excuse too |
 | `DrainedKindsTest.liveJobsStayOnlyIfMany…` | 12 of 20 live jobs stay, where none did |

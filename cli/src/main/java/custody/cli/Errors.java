@@ -37,6 +37,14 @@ public final class Errors {
     return failure.exitCode();
   }
 
+  /** For a command that a signal ends. Its last call may still be in the network. */
+  static void reportInterruption(Changes changes) {
+    if (changes.mayHaveHappened()) {
+      System.err.println(
+          "custody: interrupted. What this command has sent may have taken effect, or may yet until its timeout ends. Run it again to learn the outcome");
+    }
+  }
+
   static int reportUsage(ParameterException error, String[] args) {
     var line = error.getCommandLine();
     line.getErr().println("custody: " + Text.printableLines(messageOf(error)));

@@ -37,6 +37,8 @@ import custody.cli.zone.ZoneCommand;
 import custody.transport.Changes;
 import java.util.List;
 import java.util.Locale;
+import java.util.Set;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Supplier;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -98,6 +100,8 @@ public final class Main {
           // Other
           CompletionCommand.class);
 
+  private static final Set<String> WITH_OWN_CLUSTER = Set.of("demo", "up", "drill");
+
   @Option(
       names = {"-h", "--help"},
       usageHelp = true,
@@ -116,9 +120,19 @@ public final class Main {
       Locale.setDefault(Locale.ROOT);
     }
     var preload = new Preload(args);
-    CommandLine line = parserOf(args);
+    var changes = new Changes();
+    CommandLine line = parserOf(changes, args);
     preload.await();
+    var isRunning = new AtomicBoolean(args.length > 0 && !WITH_OWN_CLUSTER.contains(args[0]));
+    Runnable warn =
+        () -> {
+          if (isRunning.get()) {
+            Errors.reportInterruption(changes);
+          }
+        };
+    Runtime.getRuntime().addShutdownHook(new Thread(warn, "warning"));
     int exitCode = args.length == 0 ? line.execute("--help") : line.execute(args);
+    isRunning.set(false);
     StandardOutput.exitIfBroken();
     preload.beforeExit();
     System.exit(exitCode);
@@ -126,15 +140,16 @@ public final class Main {
 
   /** Runs one command, and returns its exit code. */
   static int run(String... args) {
-    return parserOf(args).execute(args);
+    return parserOf(new Changes(), args).execute(args);
   }
 
   /** Picocli reflects on each command that it is given, which takes longer than running one. */
-  private static CommandLine parserOf(String... args) {
+  private static CommandLine parserOf(Changes changes, String... args) {
     if (List.of(args).equals(List.of("--version"))) {
-      return with(List.of());
+      return with(changes, List.of());
     }
     return with(
+        changes,
         COMMANDS.stream()
             .filter(command -> args.length > 0 && nameOf(command).equals(args[0]))
             .findFirst()
@@ -143,14 +158,13 @@ public final class Main {
   }
 
   static CommandLine withEveryCommand() {
-    return with(COMMANDS);
+    return with(new Changes(), COMMANDS);
   }
 
-  private static CommandLine with(List<Class<?>> commands) {
+  private static CommandLine with(Changes changes, List<Class<?>> commands) {
     var line = new CommandLine(new Main());
     line.getCommandSpec().version("custody " + Main.class.getPackage().getImplementationVersion());
     commands.forEach(line::addSubcommand);
-    var changes = new Changes();
     return line.setExpandAtFiles(false)
         .setAllowSubcommandsAsOptionParameters(true)
         .setCaseInsensitiveEnumValuesAllowed(true)

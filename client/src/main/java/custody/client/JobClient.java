@@ -80,7 +80,7 @@ public final class JobClient {
             .setQueryJob(QueryJobRequest.newBuilder().setJob(job).setQuestion(question));
     return CustodyClient.inBackground(() ->
         atHolder(at ->
-            Optional.of(await(client.call(holderOf(at), request.build())).getQueryJob())
+            Optional.of(callHolder(at, request.build()).getQueryJob())
                 .filter(QueryJobReply::hasAnswer)));
   }
 
@@ -109,7 +109,7 @@ public final class JobClient {
     Request request = Request.newBuilder().setSkipInstruction(skip).build();
     return CustodyClient.inBackground(() ->
         atHolder(at ->
-            Optional.of(await(client.call(holderOf(at), request)).getSkipInstruction())
+            Optional.of(callHolder(at, request).getSkipInstruction())
                 .filter(SkipInstructionReply::hasSkipped)
                 .map(SkipInstructionReply::getSkipped)));
   }
@@ -151,7 +151,8 @@ public final class JobClient {
                 "%s is written off, and no other zone can read the history of %s. See `custody job show` and `custody payments`"
                     .formatted(at.getStrandedBy(), job));
           }
-          return await(client.call(at.getHead().getZone(), request)).getJobHistory();
+          return callWhileItHas(Locator.listed(client, job, at.getHead().getZone()), request)
+              .getJobHistory();
         };
     return Optional.of(Polling.until(attempt, JobHistoryReply::getFound, client.timeout()))
         .filter(JobHistoryReply::getFound)
@@ -190,6 +191,16 @@ public final class JobClient {
     return Optional.empty();
   }
 
+  private Reply callHolder(SinkJob at, Request request) {
+    return callWhileItHas(holderOf(at), request);
+  }
+
+  /** The reply is empty if the zone stays silent while it loses the job, as in a takeover. */
+  private Reply callWhileItHas(String zone, Request request) {
+    CompletableFuture<Reply> call = client.call(zone, request);
+    return endsWhileHolder(zone, call) ? await(call) : Reply.getDefaultInstance();
+  }
+
   /** Waits for the call. A silent zone may have lost the job, so the sink is asked now and then. */
   private boolean endsWhileHolder(String zone, CompletableFuture<Reply> call) {
     CompletableFuture<Boolean> ended = call.handle((_, _) -> true);
@@ -198,7 +209,7 @@ public final class JobClient {
       CompletableFuture<Boolean> mayHold =
           holders
               .lookUp(job)
-              .thenApply(at -> holderOf(at).equals(zone) && at.getStrandedBy().isEmpty())
+              .thenApply(at -> nextWriter(at).equals(zone) && at.getStrandedBy().isEmpty())
               .exceptionally(_ -> true);
       if (!await(ended.applyToEither(mayHold, Function.identity()))) {
         return false;
@@ -239,7 +250,7 @@ public final class JobClient {
         return Optional.of(wasOtherwise.get())
             .filter(_ -> isAsWanted.test(await(shard.shippedHead(job))));
       }
-      Reply reply = await(client.call(holderOf(at), request.apply(epoch).build()));
+      Reply reply = callHolder(at, request.apply(epoch).build());
       return isDone.test(reply) ? Optional.of(wasOtherwise.get()) : Optional.empty();
     });
   }
@@ -270,7 +281,11 @@ public final class JobClient {
     return at;
   }
 
-  private static String holderOf(SinkJob at) {
+  private String holderOf(SinkJob at) {
+    return Locator.listed(client, job, nextWriter(at));
+  }
+
+  private static String nextWriter(SinkJob at) {
     return at.hasHead() ? Succession.nextWriter(at.getHead()) : at.getReservedBy();
   }
 }

@@ -10,6 +10,7 @@ import custody.api.GetJobRequest;
 import custody.api.Head;
 import custody.api.JobInfo;
 import custody.api.MoveRequest;
+import custody.api.PausedJobs;
 import custody.api.RecordType;
 import custody.api.Reply;
 import custody.api.Request;
@@ -59,12 +60,30 @@ final class Locator {
         : withSinksPart(find(job, known), known);
   }
 
-  /** The same, but it shows nothing of the sink's that a recovery could undo. */
+  /**
+   * The same, for a caller who acts on what it sees. J8: the holder first stops the instructions
+   * that timed out, or says that it cannot, and only then is the inbox read.
+   */
   JobInfo describe(String job) {
+    AtSink atSink = askSinkOnceShipped(job);
+    JobInfo found = locate(job, atSink);
+    if (atSink.job() == null || !isSettled(found) || found.getStatus() == JobInfo.Status.RETIRED) {
+      return found;
+    }
+    JobInfo looked = await(client.zone(found.getZone()).job(job));
+    AtSink after = askSinkOnceShipped(job);
+    // The sink takes nothing from a zone that the job has left.
+    return after.job() == null || looked.getStatus() == JobInfo.Status.DEPARTED
+        ? locate(job, after)
+        : withSinksPart(looked, after.job());
+  }
+
+  /** It shows nothing that a recovery could undo. */
+  private AtSink askSinkOnceShipped(String job) {
     AtSink atSink = askSink(job);
     SinkJob known = atSink.job();
     if (known == null || !known.getUnshipped()) {
-      return locate(job, atSink);
+      return atSink;
     }
     var get = GetHeadsRequest.newBuilder().addJobs(job).setOnceShipped(true);
     AtSink shipped = askSink(job, shard -> heads(shard, get, shortPatience()).get(job));
@@ -76,15 +95,14 @@ final class Locator {
           "the end of the job \"%s\" is not in the off-site log yet: %s"
               .formatted(job, shipped.problem()));
     }
-    return locate(job, shipped);
+    return shipped;
   }
 
   static JobInfo withSinksPart(JobInfo job, SinkJob atSink) {
     JobInfo.Builder whole =
-        job.toBuilder()
+        PausedJobs.mark(job.toBuilder(), atSink.getPaused())
             .setLastStep(atSink.getLastStep())
             .setDueMs(atSink.getDueMs())
-            .setPaused(atSink.getPaused())
             .setVersion(atSink.getVersions().getVersion());
     return (atSink.hasLive() ? whole.setLive(atSink.getLive()) : whole).build();
   }
@@ -186,7 +204,9 @@ final class Locator {
 
   /** By zone, what each that answers soon says of the job. The holder is not asked again. */
   Map<String, JobInfo> sightsOf(JobInfo real) {
-    var get = Request.newBuilder().setGetJob(GetJobRequest.newBuilder().setJob(real.getJob()));
+    var get =
+        Request.newBuilder()
+            .setGetJob(GetJobRequest.newBuilder().setJob(real.getJob()).setWithoutSink(true));
     var others = zonesInService().filter(zone -> !zone.equals(real.getZone())).toList();
     var sights = new TreeMap<>(Map.of(real.getZone(), real));
     Maps.toMap(others, zone -> client.call(zone, get.build(), shortPatience()))
@@ -309,13 +329,18 @@ final class Locator {
   }
 
   private CompletableFuture<JobInfo> ask(String zone, String job) {
+    return client.zone(listed(client, job, zone)).jobWithoutSink(job);
+  }
+
+  /** Returns the name of a zone that another site gave for the job, if the client can reach it. */
+  static String listed(CustodyClient client, String job, String zone) {
     if (client.directory().site(zone) == null) {
       throw CustodyException.refused(
           Status.Code.UNAVAILABLE,
           "the job \"%s\" has gone to %s, which the federation file lacks: get the newest file"
               .formatted(job, zone));
     }
-    return client.zone(zone).job(job);
+    return zone;
   }
 
   /** For a job of which the sink has no record. */

@@ -76,13 +76,31 @@ public final class ZoneClient {
         reply -> reply.getGetZone().getAllRostersList());
   }
 
+  /**
+   * The zone asks the sink whether it is paused. If that cannot tell, {@code sink_problem} says
+   * why.
+   */
   public CompletableFuture<JobInfo> job(String job) {
     return call(request().setGetJob(GetJobRequest.newBuilder().setJob(job)), Reply::getGetJob);
   }
 
-  /** The jobs held here that carry all of these labels, in order of id. */
+  /** The same, but sooner, and a paused job is {@code RUNNING}. */
+  public CompletableFuture<JobInfo> jobWithoutSink(String job) {
+    var get = GetJobRequest.newBuilder().setJob(job).setWithoutSink(true);
+    return call(request().setGetJob(get), Reply::getGetJob);
+  }
+
+  /** The jobs held here that carry all of these labels, in order of id, each as in {@link #job}. */
   public Stream<JobInfo> jobs(Map<String, String> labels) {
-    var list = ListJobsRequest.newBuilder().putAllLabels(labels);
+    return jobs(ListJobsRequest.newBuilder().putAllLabels(labels));
+  }
+
+  /** The same, each as in {@link #jobWithoutSink}. */
+  public Stream<JobInfo> jobsWithoutSink(Map<String, String> labels) {
+    return jobs(ListJobsRequest.newBuilder().putAllLabels(labels).setWithoutSink(true));
+  }
+
+  private Stream<JobInfo> jobs(ListJobsRequest.Builder list) {
     return PagedStream.of(
         "",
         after -> call(request().setListJobs(list.setAfter(after)), Reply::getListJobs),

@@ -45,6 +45,7 @@ final class LeaderTerm implements Host, Loop.Chores {
   private final ClientStreams clientStreams = new ClientStreams();
   private final AnsweredCalls answeredCalls = new AnsweredCalls(System.nanoTime());
   private final RerunCalls rerunCalls = new RerunCalls(answeredCalls.termBeganNanos());
+  private final RecentLooks looks = new RecentLooks();
   private boolean over;
 
   LeaderTerm(
@@ -92,12 +93,17 @@ final class LeaderTerm implements Host, Loop.Chores {
     return rerunCalls;
   }
 
+  RecentLooks looks() {
+    return looks;
+  }
+
   boolean isOver() {
     return over;
   }
 
   /** {@code expiry} says whether the caller has stopped waiting. Only a change heeds it. */
   void onRequest(Caller caller, Request request, BooleanSupplier expiry, Consumer<Reply> replies) {
+    looks.note(request);
     Consumer<Reply> reply = AdminLog.watch(caller, request, replies);
     Answer answer =
         Calls.changes(request)

@@ -16,6 +16,10 @@ import org.jspecify.annotations.Nullable;
 /** Serves one Session stream. The replies of one turn of the loop leave in one message. */
 final class SessionCalls implements Inbound.Handler<Requests>, Consumer<Reply> {
   private static final int MESSAGE_BYTES = 256 << 10;
+
+  /** The Java client sends a heartbeat every 250 ms. */
+  private static final long SILENCE_NANOS = 400_000_000;
+
   private static final Status LATE =
       Status.UNAVAILABLE.withDescription(
           "this stream may carry late copies of answered calls: dial again, and repeat");
@@ -34,6 +38,11 @@ final class SessionCalls implements Inbound.Handler<Requests>, Consumer<Reply> {
 
   private Origin origin;
   private @Nullable Doubt doubt;
+  private long heardNanos = System.nanoTime();
+
+  /** When its first silence began, of those since its caller last showed that it is there. */
+  private @Nullable Long silentSinceNanos;
+
   private int waitingBytes;
   private long unanswered;
   private boolean isClosed;
@@ -51,6 +60,11 @@ final class SessionCalls implements Inbound.Handler<Requests>, Consumer<Reply> {
 
   @Override
   public @Nullable Status objection(Requests requests) {
+    long nowNanos = System.nanoTime();
+    if (silentSinceNanos == null && nowNanos - heardNanos > SILENCE_NANOS) {
+      silentSinceNanos = heardNanos;
+    }
+    heardNanos = nowNanos;
     // A message is handled in one go, and millions of small requests would fit in it.
     if (requests.getRequestsCount() > Limits.REQUESTS_PER_MESSAGE) {
       return Status.INVALID_ARGUMENT.withDescription(
@@ -117,6 +131,7 @@ final class SessionCalls implements Inbound.Handler<Requests>, Consumer<Reply> {
   private Origin originOfNumbered(Requests requests) {
     if (doubt != null && requests.getStream() > doubt.stream()) {
       origin = origin.notBefore(doubt.nanos());
+      silentSinceNanos = null;
       doubt = null;
     }
     return new Origin(requests.getClient(), origin.sinceNanos(), () -> {});
@@ -125,7 +140,9 @@ final class SessionCalls implements Inbound.Handler<Requests>, Consumer<Reply> {
   /** Its repeat may have come from another client, as when a command is run again. */
   private void doubtIfLate(Request request, Origin from, long streamNumber) {
     if (leaderTerm.answeredCalls().mayHaveLateCopy(List.of(request), from)
-        || leaderTerm.rerunCalls().mayBeLate(request, from)) {
+        || leaderTerm.rerunCalls().mayBeLate(request, from)
+        || (silentSinceNanos != null
+            && leaderTerm.looks().isOvertaken(request, silentSinceNanos))) {
       doubt = new Doubt(streamNumber, System.nanoTime());
     }
   }

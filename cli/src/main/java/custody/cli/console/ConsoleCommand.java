@@ -101,6 +101,9 @@ public final class ConsoleCommand implements Callable<Integer> {
     var get = Request.newBuilder().setGetJob(GetJobRequest.newBuilder().setJob(job)).build();
     try {
       JobInfo info = CustodyClient.await(client.call(zone, get, Overview.PATIENCE)).getGetJob();
+      if (info.getPaused() && info.getStatus() == JobInfo.Status.WAITING) {
+        return "It is paused. " + info.getProblem();
+      }
       return switch (info.getStatus()) {
         case FAILED, LOST, WAITING, DISPUTED ->
             "Its status in %s is %s. %s"

@@ -38,7 +38,10 @@ final class ForgottenJobs {
   /** A restored zone writes no record, so what it lists first still holds when the sink is read. */
   private Found search(String zone) {
     Map<String, Long> epochs =
-        client.zone(zone).jobs(Map.of()).collect(toMap(JobInfo::getJob, JobInfo::getEpoch));
+        client
+            .zone(zone)
+            .jobsWithoutSink(Map.of())
+            .collect(toMap(JobInfo::getJob, JobInfo::getEpoch));
     List<String> forgotten =
         client.sink().shards().stream()
             .flatMap(shard -> shard.waitingFor(zone))

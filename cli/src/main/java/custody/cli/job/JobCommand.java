@@ -195,12 +195,17 @@ public final class JobCommand {
   }
 
   private static Object status(JobInfo job) {
-    if (job.getStatus() != JobInfo.Status.RUNNING) {
-      return job.getStatus();
-    } else if (!job.getSinkProblem().isEmpty()) {
-      return "running or paused";
-    }
-    return job.getPaused() ? PAUSED : job.getStatus();
+    return switch (job.getStatus()) {
+      case RUNNING, WAITING -> {
+        if (job.getPaused()) {
+          yield PAUSED;
+        }
+        yield job.getStatus() == JobInfo.Status.RUNNING && !job.getSinkProblem().isEmpty()
+            ? "running or paused"
+            : job.getStatus();
+      }
+      default -> job.getStatus();
+    };
   }
 
   /** A job can be paused whatever else it is. */
@@ -214,10 +219,10 @@ public final class JobCommand {
   private static String waitsFor(JobInfo job) {
     LiveState live = job.getLive();
     String due = job.getDueMs() == 0 ? "its worker" : Text.time(job.getDueMs());
-    if (job.getStatus() != JobInfo.Status.RUNNING) {
-      return "";
-    } else if (job.getPaused()) {
+    if (status(job).equals(PAUSED)) {
       return "`custody job resume`";
+    } else if (job.getStatus() != JobInfo.Status.RUNNING) {
+      return "";
     } else if (!live.getWakes()) {
       return Text.isNever(job.getDueMs()) ? "ever" : due;
     } else if (live.getAccepted() > live.getConsumed()) {

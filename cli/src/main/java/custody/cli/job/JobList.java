@@ -93,7 +93,7 @@ final class JobList {
 
   private Stream<Sighting> sightings(String site) {
     if (!Shards.isSink(site)) {
-      return client.zone(site).jobs(labels).map(job -> new Sighting(job, null));
+      return client.zone(site).jobsWithoutSink(labels).map(job -> new Sighting(job, null));
     }
     return headsOf(site)
         .filter(job -> job.hasHead() && hasLabels(job.getHead(), labels))

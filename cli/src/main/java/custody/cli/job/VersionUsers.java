@@ -71,7 +71,7 @@ final class VersionUsers {
     for (String zone : toList) {
       client
           .zone(zone)
-          .jobs(Map.of())
+          .jobsWithoutSink(Map.of())
           .filter(job -> job.getKind().equals(kind))
           .forEach(this::take);
     }

@@ -131,7 +131,7 @@ final class Demo {
     CompletableFuture<MoveReply> move = client.move(traveller, "z03", "across a cut link");
     Uninterruptibles.sleepUninterruptibly(CUT);
     say(
-        await(client.zone("z02").job(traveller)).getStatus() == JobInfo.Status.SEALED
+        await(client.zone("z02").jobWithoutSink(traveller)).getStatus() == JobInfo.Status.SEALED
             ? "It is sealed, and runs nowhere. No timeout gives it back: only z03 may decide."
             : "z02 noticed the silence before sealing, so the job still runs there.");
     cut.forEach(Fault::heal);

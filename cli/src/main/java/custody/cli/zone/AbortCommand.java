@@ -42,7 +42,7 @@ public final class AbortCommand implements Runnable {
       JobInfo found =
           from == null
               ? locate(client)
-              : await(client.zone(Sites.zone(client.directory(), from)).job(job));
+              : await(client.zone(Sites.zone(client.directory(), from)).jobWithoutSink(job));
       String sender = found.getZone();
       // A zone that has never had the job gives no epoch, and a call without one would not die.
       AbortReply reply =

@@ -39,7 +39,8 @@ record JobsAway(String zone, String drain) {
   /** The sink may have yet to hear of an Admit, so this zone is asked about a Seal to it. */
   private String whereIs(Head head, CustodyClient client) {
     boolean isComing = head.getType() == RecordType.SEAL && head.getPeer().equals(zone);
-    if (isComing && await(client.zone(zone).job(head.getJob())).getEpoch() <= head.getEpoch()) {
+    if (isComing
+        && await(client.zone(zone).jobWithoutSink(head.getJob())).getEpoch() <= head.getEpoch()) {
       return head.getZone();
     }
     return head.getType() == RecordType.SEAL ? head.getPeer() : Succession.holder(head);

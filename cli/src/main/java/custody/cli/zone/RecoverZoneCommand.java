@@ -169,7 +169,7 @@ final class RecoverZoneCommand implements Runnable {
   private Stream<SinkJob> lost(CustodyClient client) {
     return client
         .zone(name)
-        .jobs(Map.of())
+        .jobsWithoutSink(Map.of())
         .filter(job -> job.getStatus() == JobInfo.Status.LOST)
         .map(JobInfo::getJob)
         .gather(Gatherers.windowFixed(Limits.PAGE_ITEMS))

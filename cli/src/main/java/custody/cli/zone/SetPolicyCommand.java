@@ -94,7 +94,8 @@ final class SetPolicyCommand implements Callable<Integer> {
     return source
             .leftJobs(eviction.getPlan().getId())
             .gather(
-                Gatherers.mapConcurrent(100, left -> await(source.job(left.getJob())).getStatus()))
+                Gatherers.mapConcurrent(
+                    100, left -> await(source.jobWithoutSink(left.getJob())).getStatus()))
             .takeWhile(it -> it == JobInfo.Status.RETIRED || it == JobInfo.Status.DEPARTED)
             .count()
         == eviction.getLeft();

@@ -96,7 +96,9 @@ final class Census {
         new Listing<>(
             inquiry,
             zone,
-            after -> Request.newBuilder().setListJobs(ListJobsRequest.newBuilder().setAfter(after)),
+            after ->
+                Request.newBuilder()
+                    .setListJobs(ListJobsRequest.newBuilder().setAfter(after).setWithoutSink(true)),
             reply -> new Part<>(reply.getListJobs().getJobsList(), reply.getListJobs().getNext()));
     return Iterators.peekingIterator(
         Iterators.transform(jobs, job -> job.toBuilder().setZone(zone).build()));

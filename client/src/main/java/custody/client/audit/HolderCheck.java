@@ -75,7 +75,7 @@ final class HolderCheck {
     }
     var holders = new HashMap<Long, String>();
     for (String zone : zones) {
-      var request = GetJobRequest.newBuilder().setJob(job.getJob());
+      var request = GetJobRequest.newBuilder().setJob(job.getJob()).setWithoutSink(true);
       Reply reply = inquiry.ask(zone, Request.newBuilder().setGetJob(request));
       if (reply != null) {
         JobInfo info = reply.getGetJob().toBuilder().setZone(zone).build();

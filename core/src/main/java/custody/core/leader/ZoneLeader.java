@@ -33,6 +33,7 @@ import custody.core.live.HistoryHandler;
 import custody.core.live.QueryHandler;
 import custody.core.live.SendHandler;
 import custody.core.live.SenderHandler;
+import custody.core.live.SinksPart;
 import custody.core.moves.Advancer;
 import custody.core.moves.AheadIntake;
 import custody.core.moves.Arrivals;
@@ -160,13 +161,12 @@ public final class ZoneLeader implements Leader {
             writeOffs,
             standbys.protection(),
             recoveries,
-            sends,
             retirements,
             restores,
             this::withProgress);
     queries = new Queries(state, host, term.barriers(), zoneStatus);
     senders = new SenderHandler(term, sink);
-    histories = new HistoryHandler(term, sink);
+    histories = new HistoryHandler(term, sink, sends);
     jobQueries = new QueryHandler(term, sink, workers);
     peerCalls = new PeerCallHandler(term, sink, restores, queries, arrivals, aheadIntake, standbys);
     jobs = new JobHandler(term, sink, zoneStatus, arrivals, retirements);
@@ -314,7 +314,7 @@ public final class ZoneLeader implements Leader {
                     new CopyReplay(term.state(), jobQueries).onRequest(request.getReplayCopy(), to);
                     return false;
                   });
-      default -> queries.onRequest(caller, request, answer);
+      default -> queries.onRequest(caller, request, new SinksPart(sends).answer(request, answer));
     }
   }
 

@@ -13,7 +13,6 @@ import custody.api.Policy;
 import custody.api.TransferInfo;
 import custody.api.ZoneInfo;
 import custody.core.drains.Evictor;
-import custody.core.live.SendHandler;
 import custody.core.moves.MoveRequests;
 import custody.core.moves.MoveRoute;
 import custody.core.moves.Moves;
@@ -50,16 +49,10 @@ record ZoneStatus(
     WriteOffs writeOffs,
     ProtectionView protection,
     Recoveries recoveries,
-    SendHandler sends,
     Retirements retirements,
     RestoreCheck restores,
     UnaryOperator<DrainInfo> addProgress)
     implements LeaderView {
-  @Override
-  public String lateChange(String job) {
-    return term.state().jobs().findActive(job) == null ? "" : sends.lateChange(job);
-  }
-
   @Override
   public JobInfo describe(String job, boolean ownSite) {
     JobRow row = term.jobs().get(job);

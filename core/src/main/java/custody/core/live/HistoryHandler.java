@@ -27,6 +27,7 @@ import custody.core.rows.JobRow.Standing;
 import custody.core.term.Term;
 import custody.core.zone.ZoneJob;
 import custody.lineage.InboxKey;
+import java.util.List;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -37,18 +38,40 @@ public final class HistoryHandler {
 
   private final Term term;
   private final SinkLinks sink;
+  private final SendHandler sends;
 
   /** Each may bring a few MiB from the sink, so only a few dozen may be open. */
   private final Allowance<Integer> open = new Allowance<>(64 << 10, "histories are being read");
 
-  public HistoryHandler(Term term, SinkLinks sink) {
+  public HistoryHandler(Term term, SinkLinks sink, SendHandler sends) {
+    this.sends = sends;
     this.term = term;
     this.sink = sink;
   }
 
+  /** J8: an inbox is shown only once nothing that timed out can change it. */
   public void read(JobHistoryRequest request, Answer answer) {
+    String job = Inputs.name("the job's id", request.getJob());
+
+    sink.of(job).requireFinalized(Feature.LIVE_JOBS, "a job's history");
+    sends
+        .looksFor(job)
+        .look(
+            List.of(job),
+            seen -> {
+              if (!seen.problem().isEmpty() && sink.of(job).isReachable()) {
+                answer.send(Refused.unavailable(seen.problem()).reply());
+              } else if (sends.lateChange(job, seen).isEmpty()) {
+                answer.attempt(() -> readPage(request, answer));
+              } else {
+                answer.send(Reply.newBuilder().setJobHistory(JobHistoryReply.getDefaultInstance()));
+              }
+            });
+  }
+
+  private void readPage(JobHistoryRequest request, Answer answer) {
     ask(
-        Inputs.name("the job's id", request.getJob()),
+        request.getJob(),
         Request.newBuilder().setReadJob(ReadJobRequest.newBuilder().setHistory(request)),
         answer,
         (reply, to) ->
@@ -66,16 +89,29 @@ public final class HistoryHandler {
       answer.send(reply(SkipInstructionReply.getDefaultInstance()));
       return;
     }
+    ShardLooks atShard = sends.looksFor(id);
+    long token = atShard.token();
+
     var drop =
         DropInstructionRequest.newBuilder()
+            .setInboxToken(token)
             .setSkip(request)
             .setOpening(job.hash())
             .setRequestedBy(caller.toString());
-    ask(
-        id,
-        Request.newBuilder().setDropInstruction(drop),
-        answer,
-        (reply, to) -> onceShipped(id, reply.getDropInstruction(), to));
+    Answer watched = atShard.watchSkip(answer);
+    watched.attempt(() ->
+        ask(
+            id,
+            Request.newBuilder().setDropInstruction(drop),
+            watched,
+            (reply, to) -> {
+              if (!reply.hasDropInstruction()) {
+                atShard.spendToken();
+              } else if (reply.getDropInstruction().getStaleToken()) {
+                atShard.onTurnedAway(token);
+              }
+              onceShipped(id, reply.getDropInstruction(), to);
+            }));
   }
 
   private void onceShipped(String job, DropInstructionReply dropped, Answer answer) {

@@ -56,6 +56,9 @@ public final class SendHandler {
     /** Every answer goes through here. Only an acceptance speaks for the copies that are left. */
     void end(Reply.Builder reply) {
       sent.remove(addition.getJob(), this);
+      if (copies > 0) {
+        looksFor(addition.getJob()).spendToken();
+      }
       if (copies == 0 || reply.getSendToJob().getAcceptedCount() > 0) {
         answer.send(reply);
       } else {
@@ -79,6 +82,7 @@ public final class SendHandler {
   private final SinkLinks sink;
   private final Workers workers;
   private final List<Outbox<Sending, Request, SinkLink.Said>> outboxes;
+  private final List<ShardLooks> looks;
 
   /** By job, those that have left for the sink and have no answer yet. */
   private final SetMultimap<String, Sending> sent = HashMultimap.create();
@@ -90,6 +94,10 @@ public final class SendHandler {
     this.term = term;
     this.sink = sink;
     this.workers = workers;
+    this.looks =
+        sink.all().stream()
+            .map(link -> new ShardLooks(term, link, this::hasAbandonedCall))
+            .toList();
     this.outboxes =
         sink.all().stream()
             .map(link ->
@@ -145,16 +153,24 @@ public final class SendHandler {
     Inputs.atMost("the call", bytes, Limits.BATCH_INSTRUCTION_BYTES, "bytes of instructions");
   }
 
+  ShardLooks looksFor(String job) {
+    return looks.get(sink.shards().indexOf(job));
+  }
+
+  private boolean hasAbandonedCall(String job) {
+    return sent.get(job).stream().anyMatch(it -> it.answer.hasExpired());
+  }
+
   /**
-   * Why a change of the job may still act though its caller has given up, or "". An earlier leader
-   * may have sent one, so a silent shard is reason enough.
+   * Why a change of the job may act after this look though its caller has given up, or "". An
+   * earlier leader may have sent one, so a silent shard is reason enough.
    */
-  public String lateChange(String job) {
-    if (!sink.of(job).isReachable()) {
-      return "%s does not hear the sink, so a change of this job that timed out may still arrive there"
+  String lateChange(String job, ShardLooks.Seen seen) {
+    if (!seen.problem().isEmpty()) {
+      return "%s has no answer from the sink, so a change of this job that timed out may still arrive there"
           .formatted(term.state().name());
     }
-    return sent.get(job).stream().anyMatch(it -> it.answer.hasExpired())
+    return !seen.isFenced() && hasAbandonedCall(job)
         ? "an instruction whose caller has given up is on its way to the sink, and may still be accepted"
         : "";
   }
@@ -167,7 +183,8 @@ public final class SendHandler {
   /** What is sent to a silent shard would reach it at the heal, perhaps long after it expired. */
   public void flush() {
     for (SinkLink shard : sink.all()) {
-      if (shard.isReachable()) {
+      looks.get(shard.shard()).flush();
+      if (shard.isReachable() && !looks.get(shard.shard()).isTokenStale()) {
         outboxes.get(shard.shard()).flush();
       }
     }
@@ -198,10 +215,17 @@ public final class SendHandler {
     if (batch.isEmpty()) {
       return null;
     }
+    ShardLooks atShard = looksFor(batch.getFirst().addition.getJob());
+    long token = atShard.token();
     return new Outbox.Letter<>(
-        Request.newBuilder().setAddInstructions(call).build(),
+        Request.newBuilder().setAddInstructions(call.setInboxToken(token)).build(),
         batch,
         said -> {
+          if (said.reply().getAddInstructions().getStaleToken()) {
+            atShard.onTurnedAway(token);
+            batch.forEach(it -> it.copies--);
+            return false;
+          }
           onReply(batch, said.reply());
           return true;
         });

@@ -17,9 +17,6 @@ public interface LeaderView {
   /** R16: why a job failed may quote its state, so other sites are told less. */
   JobInfo describe(String job, boolean ownSite);
 
-  /** Why a change of the job may still act though its caller has given up, or "". */
-  String lateChange(String job);
-
   /** See {@code JobInfo.move_epoch}. */
   long firstEpochOf(MoveRequest move);
 

@@ -162,9 +162,6 @@ public final class Queries {
 
   private JobInfo describe(GetJobRequest asked, boolean ownSite) {
     JobInfo job = leader.describe(asked.getJob(), ownSite);
-    if (job.getProblem().isEmpty()) {
-      job = job.toBuilder().setProblem(leader.lateChange(job.getJob())).build();
-    }
     if (state.restoration().isRestored()) {
       job = job.toBuilder().setZoneRestored(true).build();
     }

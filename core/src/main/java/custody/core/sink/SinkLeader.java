@@ -185,7 +185,7 @@ public final class SinkLeader implements Leader {
     this.writeQueues =
         new WriteQueues(
             state.steps(), calendar, archive.reader(), shipper, proposals, barriers, host);
-    this.instructions = new InstructionHandler(state, proposals, calendar, shipper, host);
+    this.instructions = new InstructionHandler(state, proposals, calendar, shipper, host, random);
     this.delivery = new DeliveryHandler(state, proposals, calendar, host, random);
     this.calls = new WaitingCalls(proposals);
     this.dueTimeCheck = new DueTimeCheck(state, archive.reader(), calendar, proposals);
@@ -377,6 +377,9 @@ public final class SinkLeader implements Leader {
       instructions.add(caller.site(), request, answer);
     } else if (request.hasDropInstruction()) {
       instructions.skip(caller.site(), request, answer);
+    } else if (request.getGetHeads().hasInboxToken()) {
+      instructions.look(
+          caller, request, answer, to -> read(caller, request, slowLookUp(request, to)));
     } else if (request.hasReadJob()) {
       new JobReads(state.ledger(), turns, paymentReads).onRequest(caller, request, answer);
     } else if (request.hasArchivePayments()) {

@@ -208,11 +208,6 @@ class QueriesTest {
     private long readings;
 
     @Override
-    public String lateChange(String job) {
-      return "";
-    }
-
-    @Override
     public long monotonicMs() {
       return readings++ / STEPS_PER_SLICE;
     }

@@ -132,6 +132,14 @@ final class Operator {
 
   @CanIgnoreReturnValue
   Call getJob(String job) {
+    return call(
+        Request.newBuilder()
+            .setGetJob(GetJobRequest.newBuilder().setJob(job).setWithoutSink(true)));
+  }
+
+  /** The same, with what the sink knows. */
+  @CanIgnoreReturnValue
+  Call lookAt(String job) {
     return call(Request.newBuilder().setGetJob(GetJobRequest.newBuilder().setJob(job)));
   }
 

@@ -292,7 +292,8 @@ final class Workload {
     String job = dice.pick(jobs);
     operator.getJob(job);
     operator.getZone();
-    operator.call(Request.newBuilder().setListJobs(ListJobsRequest.getDefaultInstance()));
+    operator.call(
+        Request.newBuilder().setListJobs(ListJobsRequest.newBuilder().setWithoutSink(true)));
     operator.call(Request.newBuilder().setListTransfers(ListTransfersRequest.getDefaultInstance()));
     operator.call(Request.newBuilder().setListRecords(ListRecordsRequest.getDefaultInstance()));
     operator.call(

@@ -3,12 +3,15 @@ package custody.simulator;
 import static custody.api.MoveReply.Outcome.DONE;
 import static custody.api.MoveReply.Outcome.GAVE_UP;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.tuple;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Descriptors.FieldDescriptor;
 import custody.api.Caller;
 import custody.api.Calls;
 import custody.api.DrainPlan;
+import custody.api.JobInfo;
+import custody.api.ListJobsRequest;
 import custody.api.Policy;
 import custody.api.RecordType;
 import custody.api.Refusal;
@@ -19,6 +22,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** No change begins once its caller has given up, wherever it was waiting until then. */
 class ExpiredCallsTest extends Script {
@@ -92,22 +97,76 @@ class ExpiredCallsTest extends Script {
 
   @Test
   void anInstructionThatMayStillReachTheSinkIsShownAsItsJobsProblem() {
-    createCard();
-    Network.Tap held = network.hold(it -> it.body() instanceof Request r && r.hasAddInstructions());
-    Call late = z1.operator.live().send("card", List.of("late"));
-    world.time.runFor(100);
-    assertThat(problemOfCard()).isEmpty();
+    var _ = sendAndGiveUp();
 
-    late.giveUp();
-
-    assertThat(held.packets()).isNotEmpty();
-    assertThat(problemOfCard()).contains("may still be accepted");
     cutZ1FromTheSink();
+    assertThat(problemOfCard()).contains("may still arrive");
     z1.replaceLeader();
     seconds(5);
     assertThat(problemOfCard()).contains("may still arrive");
     healAndWait();
     assertThat(problemOfCard()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"nothing", "a cut", "an election"})
+  void anInstructionThatArrivesAfterItsCallerHasLookedIsTurnedAway(String meanwhile) {
+    Network.Tap held = sendAndGiveUp();
+    if (meanwhile.equals("a cut")) {
+      cutZ1FromTheSink();
+      healAndWait();
+    } else if (meanwhile.equals("an election")) {
+      z1.replaceLeader();
+      seconds(5);
+    }
+
+    assertThat(problemOfCard()).isEmpty();
+    held.deliver();
+    seconds(1);
+
+    Reply next = z1.operator.live().send("card", List.of("timely")).await();
+    assertThat(next.getSendToJob().getAccepted(0).getNumber()).isEqualTo(1);
+  }
+
+  @Test
+  void aLookHoldsUpNoInstructionWhoseCallerStillWaits() {
+    createCard();
+    Network.Tap held = network.hold(it -> it.body() instanceof Request r && r.hasAddInstructions());
+    Call send = z1.operator.live().send("card", List.of("slow"));
+    awaitPacket(held);
+
+    assertThat(problemOfCard()).isEmpty();
+    held.deliver();
+
+    assertThat(send.await().getSendToJob().getAccepted(0).getNumber()).isEqualTo(1);
+  }
+
+  @Test
+  void aZoneCallsNoPausedJobRunning() {
+    createCard();
+    z1.operator.live().setPaused("card", true).await();
+    seconds(2);
+    var list = Request.newBuilder().setListJobs(ListJobsRequest.getDefaultInstance());
+
+    assertThat(z1.operator.call(list).await().getListJobs().getJobsList())
+        .extracting(JobInfo::getJob, JobInfo::getStatus, JobInfo::getPaused)
+        .containsExactly(
+            tuple("card", JobInfo.Status.WAITING, true), tuple(JOB, JobInfo.Status.RUNNING, false));
+    assertThat(z1.operator.lookAt("card").await().getGetJob().getPaused()).isTrue();
+    cutZ1FromTheSink();
+    assertThat(z1.operator.call(list).await().getListJobs().getJobsList())
+        .allMatch(it -> !it.getSinkProblem().isEmpty());
+  }
+
+  /** Returns what keeps the instruction from the sink. */
+  private Network.Tap sendAndGiveUp() {
+    createCard();
+    assertThat(problemOfCard()).isEmpty();
+    Network.Tap held = network.hold(it -> it.body() instanceof Request r && r.hasAddInstructions());
+    Call late = z1.operator.live().send("card", List.of("late"));
+    awaitPacket(held);
+    late.giveUp();
+    return held;
   }
 
   @Test
@@ -132,7 +191,7 @@ class ExpiredCallsTest extends Script {
   }
 
   private String problemOfCard() {
-    return z1.operator.getJob("card").await().getGetJob().getProblem();
+    return z1.operator.lookAt("card").await().getGetJob().getProblem();
   }
 
   private void createCard() {

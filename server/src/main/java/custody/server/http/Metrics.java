@@ -145,7 +145,8 @@ final class Metrics {
 
   private void addZone(ZoneInfo zone) {
     out.gauge("jobs_held", "Jobs that the zone holds.", zone.getHeld());
-    out.gauge("jobs_running", "Jobs that a worker runs.", zone.getRunning());
+    out.gauge(
+        "jobs_running", "Jobs that a worker has started, paused ones included.", zone.getRunning());
     out.gauge(
         "jobs_without_worker",
         "Jobs that no live worker has the kind or room for.",

@@ -2,8 +2,12 @@ package custody.core.sink.live;
 
 import com.google.common.collect.LinkedHashMultimap;
 import com.google.common.collect.SetMultimap;
+import custody.api.AddInstructionsReply;
+import custody.api.AddInstructionsRequest;
 import custody.api.AddInstructionsRequest.Addition;
 import custody.api.Added;
+import custody.api.Caller;
+import custody.api.DropInstructionReply;
 import custody.api.DropInstructionRequest;
 import custody.api.Limits;
 import custody.api.Reply;
@@ -24,6 +28,7 @@ import custody.core.sink.shipping.Shipper;
 import custody.core.sink.time.Calendar;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Consumer;
 
 /** Takes instructions at the sink's leader, and reminds zones of the jobs that these woke. */
 public final class InstructionHandler {
@@ -40,6 +45,7 @@ public final class InstructionHandler {
   private final Allowance<String> open =
       new Allowance<>(32 << 20, "instructions are waiting at the sink");
   private final SetMultimap<String, String> remindersByZone = LinkedHashMultimap.create();
+  private final InboxTokens tokens;
   private String swept = "";
   private long sweepAtMs = Long.MIN_VALUE;
 
@@ -48,7 +54,9 @@ public final class InstructionHandler {
       Proposals<Reply.Builder> proposals,
       Calendar calendar,
       Shipper shipper,
-      Host host) {
+      Host host,
+      long random) {
+    this.tokens = new InboxTokens(random);
     this.state = state;
     this.proposals = proposals;
     this.calendar = calendar;
@@ -64,14 +72,25 @@ public final class InstructionHandler {
     } else if (!calendar.isAgreed()) {
       throw Refused.unavailable(Calendar.UNKNOWN);
     }
+    AddInstructionsRequest call = request.getAddInstructions();
+    if (call.hasInboxToken() && tokens.isStale(zone, call.getInboxToken())) {
+      answer.send(
+          Reply.newBuilder()
+              .setAddInstructions(AddInstructionsReply.newBuilder().setStaleToken(true)));
+      return;
+    }
     Answer counted = open.take(zone, request.getSerializedSize(), answer);
-    Command.Builder command = SinkRequests.command(zone, request);
+    Command.Builder command =
+        SinkRequests.command(
+            zone,
+            request.toBuilder().setAddInstructions(call.toBuilder().clearInboxToken()).build());
     command
         .getSinkCallBuilder()
         .setCalendarMs(calendar.estimateMs())
         .setOffsetMs(calendar.offsetMs());
     proposals.submit(
-        command, reply -> counted.send(withPosition(withInputs(zone, request, reply))));
+        command,
+        tokens.counting(reply -> counted.send(withPosition(withInputs(zone, request, reply)))));
   }
 
   /** The zone waits for its shipping too. */
@@ -80,6 +99,12 @@ public final class InstructionHandler {
       throw Refused.notNow("instructions need a sink that is finalized; see `custody status sink`");
     }
     DropInstructionRequest drop = request.getDropInstruction();
+    if (drop.hasInboxToken() && tokens.isStale(zone, drop.getInboxToken())) {
+      answer.send(
+          Reply.newBuilder()
+              .setDropInstruction(DropInstructionReply.newBuilder().setStaleToken(true)));
+      return;
+    }
     String job = drop.getSkip().getJob();
     if (!shipper.problem().isEmpty()
         && shipper.lacks(state.ledger().find(job).changedAt())
@@ -90,7 +115,10 @@ public final class InstructionHandler {
               + " another. Mend the log, and look at `custody job history` again: "
               + shipper.problem());
     }
-    Command.Builder command = SinkRequests.command(zone, request);
+    Command.Builder command =
+        SinkRequests.command(
+            zone,
+            request.toBuilder().setDropInstruction(drop.toBuilder().clearInboxToken()).build());
     command
         .getSinkCallBuilder()
         .getDecisionBuilder()
@@ -98,7 +126,31 @@ public final class InstructionHandler {
         .setReason(Inputs.reason(drop.getSkip().getReason()))
         .setTimeMs(calendar.estimateMs());
     Answer counted = open.take(zone, request.getSerializedSize(), answer);
-    proposals.submit(command, reply -> counted.send(withPosition(reply)));
+    proposals.submit(command, tokens.counting(reply -> counted.send(withPosition(reply))));
+  }
+
+  /** J8: has the heads read once nothing that the zone has given up on can change an inbox. */
+  public void look(Caller caller, Request request, Answer answer, Consumer<Answer> read) {
+    if (caller.role() != Caller.Role.PEER) {
+      throw Refused.denied("only a zone's replica may set inbox_token");
+    }
+    Answer counted = open.take(caller.site(), request.getSerializedSize(), answer);
+    tokens.look(
+        caller.site(),
+        request.getGetHeads().getInboxToken(),
+        token -> {
+          Answer withToken =
+              counted.through(reply -> counted.caller().accept(withToken(reply, token)));
+          withToken.attempt(() -> read.accept(withToken));
+        });
+  }
+
+  private static Reply withToken(Reply reply, long token) {
+    return reply.hasGetHeads()
+        ? reply.toBuilder()
+            .setGetHeads(reply.getGetHeads().toBuilder().setInboxToken(token))
+            .build()
+        : reply;
   }
 
   private Reply.Builder withPosition(Reply.Builder reply) {
