@@ -12,6 +12,7 @@ interface Reading {
   drains: Drain[];
   problems: Problem[];
   stopped: boolean;
+  awaits_its_jobs: boolean;
   forgotten?: { count: number; first: string[] };
   absences: Record<string, { standbys: string[]; requested_by: string }>;
   write_off?: WriteOff;
@@ -27,6 +28,7 @@ interface SinkInfo {
   lateness?: Histogram;
   offsite?: Offsite;
   database?: { sequence: Count };
+  delivery?: { through: Count; lag_ms: Count; delayed_jobs: Count };
   recovery?: { steps_in_doubt: Count };
 }
 

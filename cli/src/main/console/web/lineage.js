@@ -1,6 +1,6 @@
 // A job's lineage. The verdict covers the whole chain; the timeline shows one page of it.
 import { html, svg } from "./dom.js";
-import { badge, count, duration, panel, route, table, time } from "./parts.js";
+import { badge, count, duration, panel, prose, route, table, time } from "./parts.js";
 
 const PAGE = 50;
 const LANE_HEIGHT = 24;
@@ -46,7 +46,7 @@ export function lineagePage(lineage, until) {
       ),
     ),
     lineage.stranded_by ? stranded(lineage.stranded_by) : paused(chain),
-    lineage.trouble && html("p", { class: "verdict warn trouble" }, lineage.trouble),
+    lineage.trouble && html("p", { class: "verdict warn trouble" }, prose(lineage.trouble)),
     verdict(lineage),
     page.length > 0 && [
       panel("route", "Route", pager(job, start, end, records), lanes(page.filter(isTrue))),
@@ -109,9 +109,9 @@ function verdict({ status, problem, stranded_by, place, caveats, checked_ms, rec
     "p",
     { class: ["verdict", tone].join(" ") },
     html("strong", {}, word),
-    status === "VERIFIED" ? whole : problem,
+    status === "VERIFIED" ? whole : prose(problem),
     place && !stranded_by && html("span", { class: "place" }, `By the sink's head it is ${place}.`),
-    caveats.map((caveat) => html("span", { class: "place" }, caveat)),
+    caveats.map((caveat) => html("span", { class: "place" }, prose(caveat))),
     html(
       "small",
       {},

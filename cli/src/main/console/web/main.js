@@ -1,5 +1,5 @@
 // Shows the page that the address names, and keeps it fresh.
-import { readHistory, readLineage, readSites, signIn } from "./api.js";
+import { borrowKey, readHistory, readLineage, readSites, signIn } from "./api.js";
 import { html, patch } from "./dom.js";
 import { moments, record } from "./history.js";
 import { lineagePage } from "./lineage.js";
@@ -14,6 +14,9 @@ const LATE = "The console is not answering, so what is shown here may no longer 
 
 /** @type {{job: string, lineage?: Lineage, problem?: string, steps?: HistoryRow[] | string} | undefined} */
 let trace;
+
+/** A browser has only six connections to the console, so an old lookup must give its own up. */
+let lookup = new AbortController();
 
 /** Why there is no fresh reading, if there is none. */
 let failure = "";
@@ -71,15 +74,17 @@ async function startTrace(job) {
   /** @type {NonNullable<typeof trace>} */
   const started = { job };
   trace = started;
+  lookup.abort();
+  lookup = new AbortController();
   draw();
-  void readHistory(job)
+  void readHistory(job, lookup.signal)
     .catch(explain)
     .then((steps) => {
       started.steps = steps;
       if (trace === started) draw();
     });
   try {
-    started.lineage = await readLineage(job);
+    started.lineage = await readLineage(job, lookup.signal);
   } catch (error) {
     started.problem = explain(error);
   }
@@ -97,8 +102,11 @@ async function navigate(from = location.href) {
     trace = undefined;
     // If it is refused, so is the next refresh, which says what to do.
     await signIn(secret).catch(() => undefined);
+  } else {
+    await borrowKey();
   }
   const job = address().get("job");
+  /** @type {HTMLInputElement} */ (find("#search input")).value = job ?? "";
   if (!job) trace = undefined;
   else if (job !== trace?.job) await startTrace(job);
   draw();

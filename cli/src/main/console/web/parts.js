@@ -66,7 +66,29 @@ export const jobLinks = (heading, first, total) =>
 export const badge = (tone, text) => html("span", { class: `badge ${tone}` }, text);
 
 /** @type {(text: string) => Element} */
-export const empty = (text) => html("p", { class: "empty" }, text);
+export const empty = (text) => html("p", { class: "empty" }, prose(text));
+
+const MOST_CHARACTERS = 300;
+
+/**
+ * A sender's text, with what could fake a line or turn it round spelt out, as the commands do.
+ * @type {(text: string) => Element}
+ */
+export function userText(text) {
+  const rest = text.length - MOST_CHARACTERS;
+  const shown = text
+    .slice(0, MOST_CHARACTERS)
+    .replace(
+      /[\p{Cc}\p{Cf}]/gu,
+      (it) => `\\u${(it.codePointAt(0) ?? 0).toString(16).padStart(4, "0")}`,
+    );
+  return html(
+    "bdi",
+    {},
+    shown,
+    rest > 0 && html("small", {}, `and ${count(rest)} more characters`),
+  );
+}
 
 /**
  * Named values. One that is undefined is left out.

@@ -25,10 +25,18 @@ const ledger = (sink) =>
     Jobs: count(sink.jobs),
     Payments: count(sink.payments),
     "In the database": sink.database && count(sink.database.sequence),
+    Delivered: sink.delivery && [
+      count(sink.delivery.through),
+      html("small", {}, behind(sink.delivery)),
+    ],
     "Stale writes rejected": count(sink.stale_rejected),
     "Forks refused": count(sink.forks_refused),
     "Steps in doubt": sink.recovery && count(sink.recovery.steps_in_doubt),
   });
+
+/** @type {(delivery: NonNullable<SinkInfo["delivery"]>) => string} */
+const behind = ({ lag_ms, delayed_jobs }) =>
+  `${duration(lag_ms)} behind${Number(delayed_jobs) > 0 ? `; delayed jobs: ${count(delayed_jobs)}` : ""}`;
 
 /** @type {(log: Offsite | undefined) => Element} */
 function offsite(log) {

@@ -1,6 +1,5 @@
 // What a job's last steps were told and paid. Only an operator of its zone may read that.
-import { html } from "./dom.js";
-import { badge, count, empty, panel, table, time } from "./parts.js";
+import { badge, count, empty, panel, table, time, userText } from "./parts.js";
 
 /** @type {Record<string, string>} */
 const TONES = { instruction: "busy", payment: "good", skipped: "bad", waiting: "warn" };
@@ -24,12 +23,12 @@ const cells = (row) => [
   badge(TONES[row.event] ?? "idle", [row.event, placeOf(row)].join(" ")),
   row.step > 0 && count(row.step),
   time(row.time_ms),
-  html("bdi", {}, row.id),
-  html("bdi", {}, row.from),
-  html("bdi", {}, row.to),
-  row.currency && html("bdi", {}, `${String(row.amount)} ${row.currency}`),
-  html("bdi", {}, row.text),
-  html("bdi", {}, row.note),
+  userText(row.id),
+  userText(row.from),
+  userText(row.to),
+  row.currency && userText(`${BigInt(row.amount).toLocaleString("en")} ${row.currency}`),
+  userText(row.text),
+  userText(row.note),
 ];
 
 /**

@@ -6,16 +6,33 @@ import { badge, count, panel, prose, siteLink } from "./parts.js";
 /** @type {(sites: Reading[], federation: Reading[]) => Child} */
 export function takeovers(sites, federation) {
   const absent = sites.filter((site) => Object.keys(site.absences).length > 0);
+  const back = sites.filter((site) => site.awaits_its_jobs);
   return (
-    absent.length > 0 &&
+    absent.length + back.length > 0 &&
     panel(
       "takeovers",
       "Takeovers",
       "",
       absent.map((zone) => takeover(zone, federation)),
+      back.map(comeback),
     )
   );
 }
+
+/** @type {(zone: Reading) => Element} */
+const comeback = ({ name }) =>
+  html(
+    "article",
+    { class: "takeover", "data-key": `back ${name}` },
+    html(
+      "p",
+      {},
+      siteLink(name),
+      prose(
+        ` is back after a takeover, and holds no job. \`custody takeover undo ${name}\` brings its jobs home.`,
+      ),
+    ),
+  );
 
 /** @type {(zone: Reading, federation: Reading[]) => Element} */
 function takeover({ name, absences }, federation) {

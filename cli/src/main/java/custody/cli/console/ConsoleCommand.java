@@ -100,9 +100,11 @@ public final class ConsoleCommand implements Callable<Integer> {
   static String trouble(CustodyClient client, String zone, String job) {
     var get = Request.newBuilder().setGetJob(GetJobRequest.newBuilder().setJob(job)).build();
     try {
-      JobInfo info = CustodyClient.await(client.call(zone, get, Overview.PATIENCE)).getGetJob();
+      JobInfo info =
+          CustodyClient.await(client.call(zone, get, Overview.PATIENCE.multipliedBy(2)))
+              .getGetJob();
       if (info.getPaused() && info.getStatus() == JobInfo.Status.WAITING) {
-        return "It is paused. " + info.getProblem();
+        return info.getProblem(); // Its lineage shows the pause.
       }
       return switch (info.getStatus()) {
         case FAILED, LOST, WAITING, DISPUTED ->

@@ -99,7 +99,9 @@ final class ConsoleServer implements AutoCloseable {
     try {
       return histories.apply(job);
     } catch (CustodyException e) {
-      return String.valueOf(e.getMessage());
+      return e.code() == Status.Code.PERMISSION_DENIED
+          ? "Only an operator of the job's zone can read its steps."
+          : String.valueOf(e.getMessage());
     }
   }
 

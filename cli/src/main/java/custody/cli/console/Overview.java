@@ -58,6 +58,7 @@ final class Overview {
       List<KnownDrains.Drain> drains,
       List<Problem> problems,
       boolean stopped,
+      boolean awaitsItsJobs,
       ForgottenJobs.@Nullable Found forgotten,
       Map<String, Absence> absences,
       @Nullable WriteOffStatus writeOff) {}
@@ -159,6 +160,7 @@ final class Overview {
         List.of(),
         List.of(),
         false,
+        false,
         null,
         Map.of(),
         writeOff);
@@ -208,6 +210,7 @@ final class Overview {
         sample.drains(),
         health.of(report),
         health.isStopped(report),
+        health.awaitsItsJobs(report),
         sample.forgotten(),
         absences,
         null);

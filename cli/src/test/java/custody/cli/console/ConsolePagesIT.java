@@ -13,6 +13,7 @@ import custody.api.Histogram;
 import custody.api.RecordType;
 import custody.cli.console.LineageView.Entry;
 import custody.cli.e2e.Browser;
+import custody.cli.e2e.Cluster;
 import custody.cli.job.HistoryRows;
 import custody.client.audit.Lineage.Status;
 import java.io.IOException;
@@ -20,12 +21,14 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.locks.LockSupport;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.openqa.selenium.WindowType;
 
 /**
  * The real pages, server and health checks in a real browser, with no cluster. Each test makes up
@@ -35,6 +38,7 @@ import org.junit.jupiter.api.io.TempDir;
 class ConsolePagesIT {
   private static final long NOW_MS = 1_800_000_000_000L;
   private static final int PHONE = 390;
+  private static final int LAPTOP = 1280;
   private static final int DESKTOP = 1440;
 
   @AutoClose private static final Browser BROWSER = new Browser();
@@ -47,8 +51,7 @@ class ConsolePagesIT {
   @BeforeEach
   void serve(@TempDir Path keys) throws IOException {
     sites = new FakeFederation(keys);
-    server =
-        new ConsoleServer(sites::read, job -> requireNonNull(lineages.get(job)), _ -> history, 0);
+    server = new ConsoleServer(sites::read, this::lineageOf, _ -> history, 0);
     BROWSER.resize(DESKTOP);
   }
 
@@ -306,6 +309,127 @@ class ConsolePagesIT {
     BROWSER.awaitText(".steps", "instruction 1", "z01/operator/ada", "<b>5", "T-2-1", "5 EUR");
     BROWSER.awaitText(".trouble", "It has failed");
     assertThat(BROWSER.box(".steps").width).isEqualTo(BROWSER.box(".timeline").width);
+  }
+
+  @Test
+  void stepsCanBeReadWhateverASenderWrites() throws IOException {
+    String forged = "pay\n\u202e" + "x".repeat(60_000);
+    history =
+        List.of(
+            new HistoryRows.Row(
+                2,
+                NOW_MS,
+                "instruction",
+                1,
+                "invoice-2027-0001",
+                "z01/sender/gateway",
+                "",
+                0,
+                "",
+                forged,
+                ""),
+            new HistoryRows.Row(
+                2,
+                NOW_MS,
+                "payment",
+                0,
+                "0123456789abcdef-2-1",
+                "nostro-eur",
+                "acme-ltd",
+                1_250_000,
+                "EUR",
+                "fee",
+                ""));
+    BROWSER.resize(LAPTOP);
+    openLineage(Status.VERIFIED, "", entry(0, CREATE, ""));
+
+    BROWSER.awaitText(".steps", "pay\\u000a\\u202ex", "more characters", "1,250,000 EUR");
+    BROWSER.screenshot("steps");
+    assertThat(BROWSER.box(".steps tbody tr:first-child").height).isLessThan(400);
+    assertThat(BROWSER.box(".steps tbody tr:last-child").height).isLessThan(60);
+    assertInside(".steps tbody tr:last-child [data-name=Amount]", ".steps");
+  }
+
+  @Test
+  void aLongBadgeCutsOffNoColumn() throws IOException {
+    sites.editSink(sink -> sink.setPayments(9000).getDatabaseBuilder().setProblem("disk full"));
+    sites.editZone(
+        "z01",
+        zone ->
+            zone.setOutOfPlace(3).setHeld(1_000_000).setHandoffP50Ms(1200).setHandoffP99Ms(12_000));
+    BROWSER.resize(LAPTOP);
+    open("");
+
+    BROWSER.awaitText(".sites", "database behind");
+    BROWSER.screenshot("long-badge");
+    assertInside(".sites td[data-name=p99]", ".sites");
+  }
+
+  private static void assertInside(String inner, String outer) {
+    assertThat(BROWSER.box(inner).x + BROWSER.box(inner).width)
+        .isLessThanOrEqualTo(BROWSER.box(outer).x + BROWSER.box(outer).width);
+  }
+
+  @Test
+  void aZoneThatIsBackAndTheDeliveryAreShownAsByStatus() {
+    sites.editZone("z02", zone -> zone.setHeld(0));
+    sites.editSink(sink -> {
+      sink.addEndedAbsencesBuilder().setZone("z02");
+      sink.getDeliveryBuilder().setThrough(8200).setLagMs(120);
+    });
+    open("");
+    BROWSER.awaitText(".takeovers code", "custody takeover undo z02");
+
+    open("&site=sink");
+
+    BROWSER.awaitText(".ledger", "Delivered8,200", "120 ms behind");
+  }
+
+  @Test
+  void lookupsThatHangHoldUpNoOther() {
+    openLineage(Status.VERIFIED, "", entry(0, CREATE, ""));
+    BROWSER.awaitText(".verdict", "Verified");
+    for (int i = 0; i < 8; i++) {
+      BROWSER.trace("hangs-" + i);
+    }
+
+    BROWSER.trace("loan-7");
+
+    BROWSER.awaitText(".verdict", "Verified");
+    BROWSER.driver.navigate().back();
+    Cluster.eventually(() ->
+        assertThat(
+                BROWSER.driver.executeScript(
+                    "return document.querySelector('#search input').value"))
+            .isEqualTo("hangs-7"));
+  }
+
+  @Test
+  void aNewTabGetsTheKeyFromAnother() {
+    open("");
+    BROWSER.awaitText(".figures", "all are up");
+    String first = BROWSER.driver.getWindowHandle();
+
+    BROWSER
+        .driver
+        .switchTo()
+        .newWindow(WindowType.TAB)
+        .get(server.link().replaceFirst("key=.*", "site=z01"));
+
+    try {
+      BROWSER.awaitText("h1", "z01");
+    } finally {
+      BROWSER.driver.close();
+      BROWSER.driver.switchTo().window(first);
+    }
+  }
+
+  /** Closing the server ends the wait. */
+  private LineageView lineageOf(String job) {
+    while (job.startsWith("hangs") && !Thread.currentThread().isInterrupted()) {
+      LockSupport.park();
+    }
+    return requireNonNull(lineages.get(job));
   }
 
   private static Entry entry(int position, RecordType type, String labels) {
