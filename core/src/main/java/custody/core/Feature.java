@@ -136,6 +136,9 @@ public enum Feature {
   /** A standby takes a job over though a recovered sink has lost the job's visit to it. */
   LOST_VISITS(8),
 
+  /** A Takeover names the operator who ordered it. */
+  NAMED_TAKEOVERS(8),
+
   /** A zone that is declared lost is absent even if it names no standby. */
   BARE_ABSENCES(8),
 

@@ -3,6 +3,7 @@ package custody.cli.local;
 import custody.cli.Errors;
 import custody.cli.Failure;
 import custody.cli.HomeDirectory;
+import custody.cli.Text;
 import custody.cli.output.Output;
 import custody.drill.Directories;
 import custody.drill.Launcher;
@@ -42,12 +43,24 @@ public final class DownCommand implements Runnable {
     }
     if (delete) {
       erase();
+    } else {
+      mentionOtherReplicas();
     }
     output.say(
         new Stopped(running, delete),
         "Stopped %d processes. %s"
             .formatted(
                 running, delete ? "The data is erased." : "`custody up` resumes from their data."));
+  }
+
+  private void mentionOtherReplicas() {
+    try {
+      checkNoReplicaRuns(home.directory().toRealPath());
+    } catch (IOException e) {
+      System.err.println(
+          "A replica that was started by hand may still run: "
+              + Text.printable(Errors.messageOf(e)));
+    }
   }
 
   private void erase() {

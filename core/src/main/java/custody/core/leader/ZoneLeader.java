@@ -163,6 +163,7 @@ public final class ZoneLeader implements Leader {
             recoveries,
             retirements,
             restores,
+            takeovers,
             this::withProgress);
     queries = new Queries(state, host, term.barriers(), zoneStatus);
     senders = new SenderHandler(term, sink);

@@ -24,6 +24,7 @@ import custody.core.restore.Recoveries;
 import custody.core.rows.JobRow;
 import custody.core.rows.PeerRow;
 import custody.core.standby.ProtectionView;
+import custody.core.takeover.Takeovers;
 import custody.core.term.JobView;
 import custody.core.term.RestoreCheck;
 import custody.core.term.Term;
@@ -51,6 +52,7 @@ record ZoneStatus(
     Recoveries recoveries,
     Retirements retirements,
     RestoreCheck restores,
+    Takeovers takeovers,
     UnaryOperator<DrainInfo> addProgress)
     implements LeaderView {
   @Override
@@ -182,6 +184,7 @@ record ZoneStatus(
             .setFormat(term.state().format().number())
             .setSite(requireNonNull(state.trust().site(state.name())))
             .setHeld(state.jobs().countHeld())
+            .setLettingGo(takeovers.isLettingGo())
             .setDisputed(disputes.size())
             .setStranded(state.jobs().countStranded())
             .setOutOfPlace(evictor.countOutOfPlace())

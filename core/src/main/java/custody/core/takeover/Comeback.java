@@ -35,6 +35,13 @@ final class Comeback {
     this.begun = finished;
   }
 
+  /** Whether the shard has told of an absence after which the zone has yet to look. */
+  boolean isOwed() {
+    long checked = term.state().takeovers().checkedAbsence(shard.shard());
+    return shard.absences().stream()
+        .anyMatch(it -> it.getZone().equals(term.state().name()) && it.getNumber() > checked);
+  }
+
   void tick() {
     for (Absence absence : shard.absences()) {
       if (absence.getZone().equals(term.state().name())

@@ -262,6 +262,10 @@ final class Review {
             .addJobsBuilder()
             .setCited(cited)
             .setAbsence(absence.getNumber())
+            .setRequestedBy(
+                context.term().state().format().has(Feature.NAMED_TAKEOVERS)
+                    ? absence.getRequestedBy()
+                    : "")
             .setReason(
                 absence.getReason().isEmpty()
                     ? absence.getZone() + " is absent"

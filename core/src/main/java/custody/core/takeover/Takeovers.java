@@ -136,6 +136,11 @@ public final class Takeovers {
     }
   }
 
+  /** Whether the zone may still count jobs that were taken over from it. */
+  public boolean isLettingGo() {
+    return shards.stream().anyMatch(shard -> shard.comeback().isOwed());
+  }
+
   private void work() {
     for (AtShard shard : shards) {
       if (canWork(shard)) {

@@ -137,6 +137,10 @@ final class Scheduler {
     return state.workers().quarantined().size();
   }
 
+  boolean isReviewing() {
+    return !sweep.isDone();
+  }
+
   int countWithoutWorker() {
     return pool.unplaced.count();
   }

@@ -286,6 +286,7 @@ public final class Workers {
           .setFailed(zone.getFailed() + (worker == null ? 0 : worker.failed.size()));
     }
     overdueJobs.describe(zone);
+    zone.setReassigning(scheduler.isReviewing());
     // With no worker at all, a new leader has reviewed no job.
     zone.setWithoutWorker(
         state.workers().all().isEmpty()

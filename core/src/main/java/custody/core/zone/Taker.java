@@ -71,6 +71,7 @@ public record Taker(ZoneState zone, RecordWriter recordWriter) {
                   .setPeer(cited.getZone())
                   .setAbsence(item.getAbsence())
                   .setReason(item.getReason())
+                  .setRequestedBy(item.getRequestedBy())
                   .setPolicyVersion(command.getPolicyVersion()));
       zone.store()
           .put(

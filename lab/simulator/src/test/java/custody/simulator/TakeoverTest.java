@@ -67,6 +67,30 @@ class TakeoverTest extends Script {
     assertPaysIn(z1);
   }
 
+  @Test
+  void aZoneSaysThatItHasYetToLetGoAndTheRecordSaysWhoAsked() {
+    createJobs(z1, "eu", 10, 86_400_000);
+    seconds(10);
+    takeOver(z1);
+    awaitTakeoverBy(z3);
+    assertThat(world.lineages.of(JOB))
+        .filteredOn(it -> it.getType() == RecordType.TAKEOVER)
+        .singleElement()
+        .matches(it -> it.getRequestedBy().equals("sink/operator/ada"));
+    network.heal();
+    Network.Tap lookUps =
+        network.hold(it ->
+            it.from().equals("z1")
+                && it.body() instanceof Request call
+                && call.getId() >= 1L << 40);
+    awaitPacket(lookUps);
+
+    assertThat(z1.operator.getZone().await().getGetZone().getLettingGo()).isTrue();
+    lookUps.deliver();
+    seconds(15);
+    assertThat(z1.operator.getZone().await().getGetZone().getLettingGo()).isFalse();
+  }
+
   /** The sender reads the sink's head because its receiver was restored. */
   @Test
   void aTakeoverIsNotTakenForAnAdmitThatTheReceiverHasForgotten() {

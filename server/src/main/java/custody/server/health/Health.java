@@ -184,12 +184,22 @@ public final class Health {
               "a restore has lost the state of %s. `custody zone recover %s` lists them",
               jobs(zone.getLost()), zone.getSite().getName()));
     }
+    if (zone.getLettingGo() && zone.getRestored().isEmpty()) {
+      problems.add(
+          CHANGE_UNFINISHED.saying(
+              "it is back after a takeover, and has yet to let go of the jobs that were taken over. Ask again shortly"));
+    }
   }
 
   private void checkJobs(ZoneInfo zone, List<Problem> problems) {
     if (zone.getWorkersCount() == 0 && zone.getHeld() > 0) {
       problems.add(
           NO_WORKER.saying("it has no worker, so its jobs wait. Start one with `custody worker`"));
+    } else if (zone.getWithoutWorker() > 0 && zone.getReassigning()) {
+      problems.add(
+          NO_WORKER.saying(
+              "it is giving out its jobs after a change of workers, and has yet to place %s. Ask again shortly",
+              jobs(zone.getWithoutWorker())));
     } else if (zone.getWithoutWorker() > 0) {
       problems.add(
           NO_WORKER.saying(
@@ -213,7 +223,7 @@ public final class Health {
       if (worker.getAvoidedKindsCount() > 0) {
         problems.add(
             WORKER_NOT_PAYING.saying(
-                "worker %s has failed every step of the kind %s, so other workers get those jobs. Check its jars and its log, and restart it",
+                "worker %s has failed every step of the kind %s, so other workers get those jobs. See its log. If its jars are at fault, mend them. If those jobs were, this ends within 10 minutes. A restart ends it in either case",
                 worker.getId(), String.join(", ", worker.getAvoidedKindsList())));
       } else if (worker.getOverdueMs() >= OVERDUE_MS && zone.getSinkReachable()) {
         problems.add(overdue(zone, worker));

@@ -118,7 +118,7 @@ record Outages(List<SiteReport> sites, Map<String, JobCount> counts) {
       return describeStop(site) + RESTART;
     }
     return ("%1$sIf most of its replicas still have their disks, start them. Otherwise restart no worker, vouch for no replica, and run"
-            + " `custody ledger recover %2$s --from OFFSITE_LOG HOST:PORT HOST:PORT HOST:PORT`.%3$s See \"The sink is lost\" in docs/disasters.md")
+            + " `custody ledger recover %2$s --from OFFSITE_LOG HOST:PORT HOST:PORT HOST:PORT --accept-risk`.%3$s See \"The sink is lost\" in docs/disasters.md")
         .formatted(
             describeStop(site),
             site.name(),

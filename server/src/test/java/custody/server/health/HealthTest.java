@@ -99,6 +99,13 @@ class HealthTest {
   }
 
   @Test
+  void aZoneThatIsStillAtWorkAfterARestartOrATakeoverSaysSo() {
+    zone.setWithoutWorker(5).setReassigning(true).setLettingGo(true).addWorkersBuilder();
+
+    assertThat(problems()).map(Problem::text).hasSize(2).allMatch(it -> it.contains("Ask again"));
+  }
+
+  @Test
   void aFollowerIsUnreadyIfItIsCutOffFromAnotherButNotIfThatIsDown() {
     replica(2).addUnheard(3);
     Site members = zone.getSite();
