@@ -139,12 +139,23 @@ public record RosterChange(SiteChange change, boolean acceptsRisk) {
 
   private void install(Site zone, Roster roster, List<String> revoked) {
     // By this machine's clock alone, a zone whose own is ahead would lose its latest records.
-    long lastMs = Math.max(change.sites().install(roster, acceptsRisk), System.currentTimeMillis());
+    long lastMs = Math.max(change.sites().install(roster, acceptsRisk), nowMs(zone));
     if (Rotation.newestRetired(zone) < roster.version() - 1
         || !zone.getRevokedKeysList().containsAll(revoked)) {
       Rotation.retireOldRosters(change.directory(), Instant.ofEpochMilli(lastMs), revoked);
       change.tellItself();
     }
+  }
+
+  /** A fast clock on this machine must not let the old keys certify for longer. */
+  private long nowMs(Site zone) {
+    long ownMs = System.currentTimeMillis();
+    long zonesMs =
+        change.sites().askReplicas(zone).stream()
+            .mapToLong(it -> it.info() == null ? 0 : it.info().getTimeMs())
+            .max()
+            .orElse(0);
+    return zonesMs == 0 ? ownMs : Math.min(ownMs, zonesMs);
   }
 
   /** The zone hands its roster to each site by itself. */

@@ -215,6 +215,18 @@ class KilledChangesTest {
   }
 
   @Test
+  void aFastClockHereDoesNotProlongTheOldKeys() {
+    var sites = new FakeSites(home.resolve("z01"), 0);
+    SigningKeys.add(sites.zone.resolve("replica-1"));
+    long zonesMs = System.currentTimeMillis() - 86_400_000;
+    sites.said = sites.said.toBuilder().setTimeMs(zonesMs).build();
+
+    var _ = new RosterChange(new SiteChange(sites.zone, sites)).apply(List.of());
+
+    assertThat(sites.description("z01").getRetiredRosters(0).getTimeMs()).isEqualTo(zonesMs);
+  }
+
+  @Test
   void aRotationWaitsForASlowToken() {
     var sites = new FakeSites(home.resolve("z01"), 0);
     String added = SigningKeys.add(sites.zone.resolve("replica-1"));

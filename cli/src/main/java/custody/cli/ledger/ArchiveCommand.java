@@ -135,13 +135,20 @@ final class ArchiveCommand implements Runnable {
                 shard.name(),
                 Text.count(reply.getArchived(), "payment"),
                 lost(reply),
-                nextDate(reply)));
+                lostRecords(reply) + nextDate(reply)));
     return reply.getNext();
   }
 
   private static String lost(ArchivePaymentsReply reply) {
     long lost = reply.getLost();
     return lost == 0 ? "" : ", counting %s in lost files".formatted(Text.count(lost, "payment"));
+  }
+
+  private static String lostRecords(ArchivePaymentsReply reply) {
+    return reply.getLostBundles() == 0
+        ? ""
+        : " Its lost files had %s of lineage records, so those lineages now need their zones."
+            .formatted(Text.count(reply.getLostBundles(), "bundle"));
   }
 
   private static String nextDate(ArchivePaymentsReply reply) {

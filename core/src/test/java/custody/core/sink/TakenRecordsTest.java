@@ -155,7 +155,9 @@ final class TakenRecordsTest {
 
     var accepting = archiving();
     accepting.getArchivePaymentsBuilder().setAcceptLostFiles(true);
-    assertThat(call(accepting).getArchivePayments().getLost()).isZero();
+    var accepted = call(accepting).getArchivePayments();
+    assertThat(accepted.getLost()).isZero();
+    assertThat(accepted.getLostBundles()).isPositive();
     sink = sink.restarted();
 
     assertThat(problemAfterARound()).isEmpty();

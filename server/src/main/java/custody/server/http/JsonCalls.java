@@ -34,7 +34,6 @@ final class JsonCalls {
           CallCase.LIST_JOBS,
           CallCase.LIST_TRANSFERS,
           CallCase.GET_DRAIN,
-          CallCase.GET_HEADS,
           CallCase.LIST_HEADS,
           CallCase.LIST_PAYMENTS);
 
@@ -42,12 +41,15 @@ final class JsonCalls {
   private static final Set<CallCase> SIGNED =
       EnumSet.of(CallCase.GET_RECORDS, CallCase.LIST_RECORDS);
 
-  private static final int PAGES_AT_ONCE = 8;
+  static final int PAGES_AT_ONCE = 8;
 
   private final Backend backend;
   private final Map<String, Endpoint> endpoints = Endpoint.byPath();
   private final Semaphore pages = new Semaphore(PAGES_AT_ONCE, true);
   private final Semaphore signedPages = new Semaphore(PAGES_AT_ONCE, true);
+
+  /** Senders find their jobs with GetHeads, and a list may wait seconds for the off-site log. */
+  private final Semaphore lookUps = new Semaphore(PAGES_AT_ONCE, true);
 
   JsonCalls(Backend backend) {
     this.backend = backend;
@@ -78,10 +80,11 @@ final class JsonCalls {
     }
     List<CallCase> kinds = requests.stream().map(Request::getCallCase).toList();
     boolean isSigned = kinds.stream().anyMatch(SIGNED::contains);
-    if (!isSigned && kinds.stream().noneMatch(PAGED::contains)) {
+    boolean isPaged = kinds.stream().anyMatch(PAGED::contains);
+    if (!isSigned && !isPaged && !kinds.contains(CallCase.GET_HEADS)) {
       return call(caller, call, endpoint, requests);
     }
-    Semaphore turns = isSigned ? signedPages : pages;
+    Semaphore turns = isSigned ? signedPages : isPaged ? pages : lookUps;
     turns.acquire();
     try {
       return call(caller, call, endpoint, requests);

@@ -212,6 +212,25 @@ class HttpFrontTest implements Backend {
   }
 
   @Test
+  void readersOfPaymentsHoldUpNoLookUp() throws Exception {
+    answer = new CompletableFuture<>();
+    for (int i = 0; i < JsonCalls.PAGES_AT_ONCE; i++) {
+      var _ =
+          operator.sendAsync(
+              json("/custody.v1.Sink/ListPayments", "{}".getBytes(UTF_8)).build(),
+              BodyHandlers.ofString());
+      calls.take();
+    }
+
+    var _ =
+        operator.sendAsync(
+            json("/custody.v1.Sink/GetHeads", "{}".getBytes(UTF_8)).build(),
+            BodyHandlers.ofString());
+
+    assertThat(calls.poll(60, TimeUnit.SECONDS)).matches(it -> it.request().hasGetHeads());
+  }
+
+  @Test
   void aCallIsCancelledWhenItsCallerHangsUp() throws Exception {
     answer = new CompletableFuture<>();
     var _ = operator.sendAsync(json(CREATE, new byte[0]).build(), BodyHandlers.ofString());

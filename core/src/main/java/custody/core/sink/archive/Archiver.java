@@ -310,6 +310,7 @@ public final class Archiver {
         ArchivePaymentsReply.newBuilder()
             .setArchived(ledger.payments().freed())
             .setLost(lost.count())
+            .setLostBundles(lostBundles.count())
             .setNext(bundles.hasWork() ? Next.MORE : current.next)
             .setNextTimeMs(current.nextTimeMs);
     end(current, Reply.newBuilder().setArchivePayments(reply));
