@@ -9,3 +9,7 @@
 **Fix.** `keys issue` and `renew-tls` refuse an authority that the federation file shows as revoked. If that file is as old, a running process still keeps its certificate, since the new one's authority is of an earlier generation.
 
 **Test.** `OldFilesTest.anAuthorityThatTheFileShowsAsRevokedIssuesNothing`, and `ChangesTest.aRunningProcessTakesNoRenewalFromAnEarlierAuthority`.
+
+**The second fix.** With both files old, the command still issued certificates that no site accepts. It now asks the site's replicas and the sink (`OldKeys`). A replica shows its certificate even to a caller that it has revoked, and one from an unknown authority proves that the files are old. `OldFilesTest.aRunningSiteShowsThat…` tests that. It costs up to 5 s if a replica hangs.
+
+If no site answers, it issues, since a site may be down for want of a certificate.

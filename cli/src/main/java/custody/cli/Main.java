@@ -144,7 +144,7 @@ public final class Main {
   }
 
   /** Picocli reflects on each command that it is given, which takes longer than running one. */
-  private static CommandLine parserOf(Changes changes, String... args) {
+  static CommandLine parserOf(Changes changes, String... args) {
     if (List.of(args).equals(List.of("--version"))) {
       return with(changes, List.of());
     }

@@ -108,7 +108,36 @@ public final class Sites {
 
   /** Fails if one of these zones has a peer that the federation file lacks. */
   public static void requireListed(Directory directory, Collection<ZoneInfo> zones) {
-    String unlisted = String.join(", ", unlisted(directory, zones));
+    requireNone(unlisted(directory, zones));
+  }
+
+  /** The same by the word of whichever of these sites answers first, be it a zone or a shard. */
+  public static void requireListedBy(CustodyClient client, List<String> sites) {
+    var first = new CompletableFuture<List<String>>();
+    CompletableFuture<?>[] calls =
+        sites.stream()
+            .map(it -> unlistedBy(client, it).thenAccept(first::complete))
+            .toArray(CompletableFuture[]::new);
+    CustodyClient.await(CompletableFuture.anyOf(first, CompletableFuture.allOf(calls)));
+    requireNone(first.getNow(List.of()));
+  }
+
+  private static CompletableFuture<List<String>> unlistedBy(CustodyClient client, String site) {
+    if (!Shards.isSink(site)) {
+      return client.zone(site).info().thenApply(it -> unlisted(client.directory(), List.of(it)));
+    }
+    return client
+        .sink()
+        .shard(site)
+        .info()
+        .thenApply(it ->
+            zones(newestIn(List.of(it)), null).stream()
+                .filter(zone -> client.directory().site(zone) == null)
+                .toList());
+  }
+
+  private static void requireNone(List<String> lacking) {
+    String unlisted = String.join(", ", lacking);
     if (!unlisted.isEmpty()) {
       throw new Failure(
           Exit.NO_ANSWER,
@@ -164,6 +193,10 @@ public final class Sites {
           }
         }
       };
+    }
+
+    public boolean isEmpty() {
+      return messages.isEmpty();
     }
 
     public void throwIfAny() {

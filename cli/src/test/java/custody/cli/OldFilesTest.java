@@ -49,4 +49,40 @@ class OldFilesTest {
     sites.run("keys renew-tls z01").exits(2).says("old backup");
     sites.run("keys issue z01 operator ada").exits(2).says("old backup");
   }
+
+  @Test
+  void aRunningSiteShowsThatRootAndTheFileAreBothOld(@TempDir Path present, @TempDir Path backup)
+      throws IOException {
+    sites.close();
+    sites =
+        new ScriptedFederation(
+            present,
+            it -> {
+              OldFederationFileTest.copy(it, backup);
+              ScriptedFederation.rotateTls(it.resolve("z01"));
+              Rotation.dropOldAuthorities(it.resolve("z01"));
+            });
+    FederationFile.write(backup.resolve("federation.json"), FederationFile.of(sites.founded));
+
+    sites.run("keys renew-tls z01", backup).exits(2).says("old backup");
+    sites.run("keys issue z01 operator ada").exits(0);
+  }
+
+  @Test
+  void aClientLearnsOfANewAuthorityFromAnotherSite(@TempDir Path present) throws IOException {
+    sites.close();
+    sites = new ScriptedFederation(present, it -> ScriptedFederation.rotateTls(it.resolve("z01")));
+    sites.script = sites::fullAnswer;
+    FederationFile.write(present.resolve("federation.json"), FederationFile.of(sites.founded));
+
+    sites.run("policy show z01").exits(0);
+  }
+
+  @Test
+  void aSenderIsToldThatItsFileLacksTheJobsZone() {
+    sites.founded.removeFirst();
+    FederationFile.write(home.resolve("federation.json"), FederationFile.of(sites.founded));
+
+    sites.run("job send j --key=k --body=b ").exits(3).says("z01, which the federation file lacks");
+  }
 }

@@ -15,6 +15,7 @@ import custody.api.Reply;
 import custody.api.Request;
 import custody.client.CustodyClient;
 import custody.client.CustodyException;
+import custody.loopback.Loopback;
 import java.io.IOException;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Method;
@@ -51,7 +52,7 @@ class RefusalsTest {
 
   private static final int CALLS_FROM_A_CHANGE = 4;
 
-  private static final List<String> CHANGING =
+  static final List<String> CHANGING =
       List.of(
           "abort j",
           "clocks accept",
@@ -108,9 +109,15 @@ class RefusalsTest {
           + "ledger init-offsite,ledger recover,node,replica found,replica readdress,"
           + "replica remove,replica vouch,sink,up,worker";
 
-  /** These sites' empty replies stop them before their first change. */
-  private static final String OUT_OF_REACH =
-      "code accept,drain undo,finalize,keys revoke-old-tls,replica add,takeover undo";
+  /** Empty replies would stop them before their first change. */
+  static final List<String> CHANGING_FULL_SITES =
+      List.of(
+          "code accept",
+          "drain undo z01 d",
+          "finalize z01 sink",
+          "keys revoke-old-tls z01",
+          "replica add z01 " + Loopback.freeAddress(),
+          "takeover undo z01");
 
   private static final List<Function<CustodyClient, Object>> PARTS_OF_THE_CLIENT =
       List.of(
@@ -135,6 +142,12 @@ class RefusalsTest {
     sites = new ScriptedFederation(home);
   }
 
+  private Reply usualAnswer(String site, Request request) {
+    return sites.areReplicasReady
+        ? sites.fullAnswer(site, request)
+        : sites.calmAnswer(site, request);
+  }
+
   /** The sites take so many calls, and then refuse all, as when a job has ended or moved. */
   private final class Turn implements ScriptedFederation.Script {
     private final List<Request> taken = new ArrayList<>();
@@ -155,7 +168,7 @@ class RefusalsTest {
       // A zone knows the repeat of a create or a move, whatever has happened since.
       boolean isKnown = (request.hasCreateJob() || request.hasMove()) && taken.contains(content);
       if (request.hasGetSites() || isKnown) {
-        return sites.calmAnswer(site, request);
+        return usualAnswer(site, request);
       } else if (taken.size() == calls) {
         hasRefused = true;
         return Reply.newBuilder()
@@ -163,7 +176,7 @@ class RefusalsTest {
             .build();
       }
       taken.add(content);
-      Reply.Builder reply = sites.calmAnswer(site, request).toBuilder();
+      Reply.Builder reply = usualAnswer(site, request).toBuilder();
       if (request.hasOrderTakeover()) {
         reply.getOrderTakeoverBuilder().getAbsenceBuilder().setZone("z01");
       }
@@ -229,17 +242,33 @@ class RefusalsTest {
     assertThat(hasChanged).as("it got as far as a change").isTrue();
   }
 
+  @ParameterizedTest
+  @FieldSource("CHANGING_FULL_SITES")
+  void norHasOneThatNeedsFullSites(String command, @TempDir Path rotated) throws Exception {
+    sites.close();
+    home = rotated;
+    sites = new ScriptedFederation(home, it -> ScriptedFederation.rotateTls(it.resolve("z01")));
+    sites.areReplicasReady = true;
+    Map<Path, String> before = files();
+
+    boolean hasChanged =
+        refuseAtEachCall(
+            Refusal.Code.INVALID_ARGUMENT, () -> sites.run(command).exitCode() == Exit.BAD_INPUT);
+
+    assertThat(hasChanged || !files().equals(before)).as("it got as far as a change").isTrue();
+  }
+
   @Test
   void everyCommandIsListed() {
     assertThat(names(Main.withEveryCommand()))
         .allMatch(name ->
-            List.of(String.join(",", OTHER_READING, ELSEWHERE, OUT_OF_REACH).split(","))
-                    .contains(name)
-                || Stream.concat(CHANGING.stream(), UnknownAnswersTest.READING.stream())
+            List.of(String.join(",", OTHER_READING, ELSEWHERE).split(",")).contains(name)
+                || Stream.of(CHANGING, CHANGING_FULL_SITES, UnknownAnswersTest.READING)
+                    .flatMap(List::stream)
                     .anyMatch(it -> (it + " ").startsWith(name + " ")));
   }
 
-  private static Stream<String> names(CommandLine outer) {
+  static Stream<String> names(CommandLine outer) {
     return outer.getSubcommands().values().stream()
         .flatMap(command ->
             command.getSubcommands().isEmpty()

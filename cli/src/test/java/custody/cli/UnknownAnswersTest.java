@@ -2,8 +2,10 @@ package custody.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import custody.api.Calls;
 import custody.api.DrainInfo;
 import custody.api.JobInfo;
+import custody.api.RecordType;
 import custody.api.Refusal;
 import custody.api.Reply;
 import custody.api.Request;
@@ -13,6 +15,8 @@ import custody.cli.e2e.Result;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.AutoClose;
@@ -237,5 +241,89 @@ class UnknownAnswersTest {
     });
 
     sites.run("job create j --zone=z01 --kind=loan").exits(1).says("it is already there");
+  }
+
+  @Test
+  void aSkipStartsAJobAgainThatFailsJustAfterIt() {
+    var looks = new AtomicInteger();
+
+    answer((request, reply) -> {
+      if (request.hasSkipInstruction()) {
+        reply.getSkipInstructionBuilder().getSkippedBuilder();
+      } else if (request.hasGetHeads()) {
+        reply.getGetHeadsBuilder().getJobsBuilder(0).getLiveBuilder().setWakes(true).setAccepted(1);
+      } else if (request.hasGetJob() && looks.incrementAndGet() > 4) {
+        reply.getGetJobBuilder().setStatus(JobInfo.Status.FAILED);
+      } else if (request.hasRetryJob()) {
+        reply.getRetryJobBuilder().setRetried(true);
+      }
+    });
+
+    sites.run("job skip j 1 --reason=r").exits(0).says("is starting again");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"job query j", "job pause j", "job skip j 1 --reason=r", "job history j"})
+  void aCallToADeadZoneFollowsTheJobsTakeover(String command) {
+    var isTakenOver = new AtomicBoolean();
+    sites.script =
+        (site, request) -> {
+          if (site.equals("z01")) {
+            isTakenOver.compareAndSet(false, !request.hasGetSites());
+            return null;
+          }
+          Reply.Builder reply = sites.fullAnswer(site, request).toBuilder();
+          if (request.hasGetHeads() && isTakenOver.get()) {
+            reply.getGetHeadsBuilder().getJobsBuilder(0).getHeadBuilder().setZone("z02");
+          } else if (request.hasGetJob()) {
+            reply.getGetJobBuilder().setStatus(JobInfo.Status.RUNNING);
+          }
+          return reply.build();
+        };
+
+    sites.run(command).exits(0);
+  }
+
+  @Test
+  void aListIsWholeWithoutAZoneThatWasEmptiedUnlessTheSinkHasAJobThere() {
+    var hasJobThere = new AtomicBoolean();
+    sites.stop("z02");
+    sites.script =
+        (site, request) -> {
+          Reply.Builder reply = sites.fullAnswer(site, request).toBuilder();
+          if (request.hasGetZone()) {
+            reply.getGetZoneBuilder().getLinksBuilder(0).setEmptied(true).setSilent(true);
+          }
+          return request.hasListHeads() && !hasJobThere.get()
+              ? sites.calmAnswer(site, request)
+              : reply.build();
+        };
+    sites.run("job list").exits(0).says("of-z01");
+
+    hasJobThere.set(true);
+
+    sites.run("job list").exits(3).says("z02 was emptied");
+  }
+
+  @Test
+  void anOperatorOfOneZoneActsThereAndAJobThatEndsIsNoFailure() {
+    String own = " --credentials=" + home.resolve("z01/operator");
+    sites.script =
+        (site, request) -> {
+          Reply.Builder reply = sites.fullAnswer(site, request).toBuilder();
+          if (site.equals("z02") && Calls.changes(request)) {
+            refuse(reply);
+          } else if (request.hasGetHeads()) {
+            reply
+                .getGetHeadsBuilder()
+                .getJobsBuilder(0)
+                .getHeadBuilder()
+                .setType(RecordType.RETIRE);
+          }
+          return reply.build();
+        };
+
+    sites.run("code accept" + own).exits(0).says("you operate: z01");
+    sites.run("job upgrade bond --to=2" + own).exits(0).says("leaves out 1 job in z02", "1 ended");
   }
 }

@@ -145,6 +145,13 @@ public final class CustodyClient implements AutoCloseable {
     return news.ask(site, timeout);
   }
 
+  /** Asks a few other sites whether that one has moved or has new keys, and says whether it has. */
+  public CompletableFuture<Boolean> learnAbout(String site) {
+    // Opening a session takes this client's lock, which no network thread may wait for.
+    return CompletableFuture.completedFuture(site)
+        .thenComposeAsync(news::askAbout, Thread::startVirtualThread);
+  }
+
   /** Makes any call of one site. Waits out overload; any other refusal is a failure. */
   public CompletableFuture<Reply> call(String site, Request request) {
     return call(site, request, timeout);
@@ -285,6 +292,11 @@ public final class CustodyClient implements AutoCloseable {
     dialers.values().forEach(Dialer::close);
   }
 
+  boolean isConnectedTo(String site) {
+    Session session = sessions.get(site);
+    return session != null && session.isConnected();
+  }
+
   boolean isWrittenOff(String zone) {
     Site site = directory.site(zone);
     return (site != null && site.getWrittenOff()) || lostBySinksWord.contains(zone);
@@ -323,7 +335,7 @@ public final class CustodyClient implements AutoCloseable {
     } else if (old != null) {
       old.close();
     }
-    var session = new Session(site, dialer);
+    var session = new Session(site, dialer, () -> learnAbout(site));
     sessions.put(site, session);
     if (newsWatch == null) {
       newsWatch = news.follow();

@@ -17,10 +17,12 @@ import custody.api.Reply;
 import custody.api.Request;
 import custody.api.Requests;
 import custody.api.SessionGrpc;
+import custody.api.Site;
 import custody.api.Texts;
 import custody.transport.Dialer;
 import custody.transport.Intake;
 import custody.transport.LeaderStream;
+import custody.transport.Trust;
 import io.grpc.Status;
 import java.security.SecureRandom;
 import java.time.Duration;
@@ -32,6 +34,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
@@ -39,6 +42,7 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -123,6 +127,7 @@ final class Session implements LeaderStream.Handler<Replies> {
 
   private final String site;
   private final Dialer dialer;
+  private final Supplier<CompletableFuture<?>> askOthers;
   private final LeaderStream<Requests, Replies> stream;
   private final CompletableFuture<Boolean> firstConnected = new CompletableFuture<>();
   private final long client = new SecureRandom().nextLong() | 1;
@@ -137,6 +142,8 @@ final class Session implements LeaderStream.Handler<Replies> {
   private final FailedDials failedDials = new FailedDials();
   private Unread unread = new Unread();
   private StreamClock clock = new StreamClock(System.nanoTime());
+  private @Nullable Site dialledAs;
+  private @Nullable CompletableFuture<?> othersAnswers;
   private long streams;
   private long lastSentId;
   // The leader has doubted a call, and its refusals of those behind it have yet to come.
@@ -146,7 +153,10 @@ final class Session implements LeaderStream.Handler<Replies> {
   private volatile boolean isRejected;
   private volatile boolean isConnected;
 
-  Session(String site, Dialer dialer) {
+  /** {@code askOthers} has other sites asked for a newer description of this one. */
+  Session(String site, Dialer dialer, Supplier<CompletableFuture<?>> askOthers) {
+    this.askOthers = askOthers;
+    this.dialledAs = dialer.directory().site(site);
     this.site = site;
     this.dialer = dialer;
     this.stream = new LeaderStream<>(dialer, site, SessionGrpc.getOpenMethod(), TIMING, this);
@@ -493,16 +503,31 @@ final class Session implements LeaderStream.Handler<Replies> {
     }
   }
 
-  private @Nullable Status rejection() {
-    var known = dialer.directory().site(site);
-    return known == null || stream.address() != null ? null : failedDials.rejectionByAll(known);
-  }
-
   private void failAllIfRejected() {
-    Status reason = rejection();
-    if (reason != null) {
+    Site known = dialer.directory().site(site);
+    if (known == null || stream.address() != null) {
+      return;
+    } else if (!known.equals(dialledAs)) {
+      dialledAs = known;
+      failedDials.clear();
+      othersAnswers = null;
+    }
+    Status reason = failedDials.rejectionByAll(known);
+    if (reason != null && !awaitsNews(reason)) {
+      othersAnswers = null;
       failAll(reason.getCode(), "cannot use " + site + ": " + reason.getDescription());
     }
+  }
+
+  /** A site that has just rotated its authority cannot tell this client so itself. */
+  private boolean awaitsNews(Status rejection) {
+    if (!String.valueOf(rejection.getDescription()).contains(Trust.UNKNOWN_AUTHORITY)
+        || pending.values().stream().allMatch(call -> call.request.hasGetSites())) {
+      return false;
+    } else if (othersAnswers == null) {
+      othersAnswers = askOthers.get();
+    }
+    return !othersAnswers.isDone() || !Objects.equals(dialledAs, dialer.directory().site(site));
   }
 
   private void expire(Call call) {

@@ -4,10 +4,14 @@ import com.google.common.collect.Maps;
 import custody.api.GetSitesRequest;
 import custody.api.Request;
 import custody.api.Shards;
+import custody.api.Site;
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -17,6 +21,8 @@ import java.util.concurrent.CompletableFuture;
 final class SiteNews {
   private static final Duration LOOK_EVERY = Duration.ofSeconds(1);
   private static final Duration PATIENCE = Duration.ofSeconds(2);
+  private static final Duration PATIENCE_ABOUT_A_SITE = Duration.ofSeconds(5);
+  private static final int ASKED_ABOUT_A_SITE = 3;
   private static final int LOOKS_WHILE_ALL_ANSWER = 15;
 
   private final CustodyClient client;
@@ -65,6 +71,27 @@ final class SiteNews {
     return sites.isEmpty()
         ? Optional.empty()
         : Optional.of(sites.get(Math.floorMod(turn++, sites.size())));
+  }
+
+  /** Asks a few other sites. Says whether one had a newer description, as soon as that is known. */
+  CompletableFuture<Boolean> askAbout(String site) {
+    Site before = client.directory().site(site);
+    var isNew = new CompletableFuture<Boolean>();
+    Set<String> reached = Set.copyOf(Maps.filterValues(sessions, Session::isConnected).keySet());
+    CompletableFuture<?>[] answers =
+        client.directory().versions().keySet().stream()
+            .filter(it -> !it.equals(site) && !client.isWrittenOff(it))
+            .sorted()
+            .sorted(Comparator.comparing(it -> !reached.contains(it)))
+            .limit(ASKED_ABOUT_A_SITE)
+            .map(it ->
+                ask(it, PATIENCE_ABOUT_A_SITE)
+                    .handle((_, _) ->
+                        !Objects.equals(before, client.directory().site(site))
+                            && isNew.complete(true)))
+            .toArray(CompletableFuture[]::new);
+    var _ = CompletableFuture.allOf(answers).thenRun(() -> isNew.complete(false));
+    return isNew;
   }
 
   CompletableFuture<?> ask(String site, Duration timeout) {

@@ -19,6 +19,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Gatherers;
@@ -40,6 +41,9 @@ final class TakeoverRehearsal {
   /** Each standby that cannot be asked, with the reason that stands in for its answers. */
   private final Map<String, String> unasked = new ConcurrentHashMap<>();
 
+  /** Those of them that are closed and stopped, so that they would take no job in any case. */
+  private final Set<String> stopped = ConcurrentHashMap.newKeySet();
+
   private long moving;
 
   TakeoverRehearsal(CustodyClient client, String zone, int sample) {
@@ -60,6 +64,7 @@ final class TakeoverRehearsal {
         .forEach(this::add);
     return new TakeoverForecast(
         shares.entrySet().stream()
+            .filter(it -> !stopped.contains(it.getKey()))
             .gather(
                 Gatherers.mapConcurrent(
                     shares.size(), it -> it.getValue().judge(unasked.get(it.getKey()))))
@@ -91,12 +96,15 @@ final class TakeoverRehearsal {
     var previews = new HashMap<String, TakeoverPreview>();
     Maps.toMap(
             shares.keySet().stream().filter(it -> !unasked.containsKey(it)).toList(),
-            it -> client.call(it, request))
+            it -> StoppedZones.failIfStopped(client, it, client.call(it, request)))
         .forEach((standby, answer) -> {
           try {
             previews.put(standby, await(answer).getPreviewTakeover());
           } catch (CustodyException e) {
             unasked.putIfAbsent(standby, standby + " cannot be asked: " + e.getMessage());
+            if (StoppedZones.isWhy(e)) {
+              stopped.add(standby);
+            }
           }
         });
     return new Page(jobs, previews);

@@ -103,7 +103,7 @@ public final class ZoneClient {
   private Stream<JobInfo> jobs(ListJobsRequest.Builder list) {
     return PagedStream.of(
         "",
-        after -> call(request().setListJobs(list.setAfter(after)), Reply::getListJobs),
+        after -> page(request().setListJobs(list.setAfter(after)), Reply::getListJobs),
         ListJobsReply::getNext,
         ListJobsReply::getJobsList);
   }
@@ -113,7 +113,7 @@ public final class ZoneClient {
     var list = ListTransfersRequest.newBuilder().setTo(to);
     return PagedStream.of(
         "",
-        after -> call(request().setListTransfers(list.setAfter(after)), Reply::getListTransfers),
+        after -> page(request().setListTransfers(list.setAfter(after)), Reply::getListTransfers),
         ListTransfersReply::getNext,
         ListTransfersReply::getTransfersList);
   }
@@ -251,6 +251,10 @@ public final class ZoneClient {
   private CompletableFuture<GetDrainReply> drainPage(String id, String after) {
     var get = GetDrainRequest.newBuilder().setId(id).setAfter(after);
     return call(request().setGetDrain(get), Reply::getGetDrain);
+  }
+
+  private <T> CompletableFuture<T> page(Request.Builder request, Function<Reply, T> result) {
+    return StoppedZones.failIfStopped(client, zone, call(request, result));
   }
 
   private static Request.Builder request() {

@@ -39,6 +39,10 @@ import org.jspecify.annotations.Nullable;
  * no site can mint another's identity.
  */
 public final class Trust {
+  /** In the reason for refusing a certificate that a newer description of its site might allow. */
+  public static final String UNKNOWN_AUTHORITY =
+      "is not from an authority that the federation lists";
+
   /** When a certificate that is near its end expires. */
   public record Expiry(Caller holder, Instant time) {}
 
@@ -257,9 +261,8 @@ public final class Trust {
       verified.put(issued, new Verified(wall.instant(), nanos.getAsLong()));
     } catch (GeneralSecurityException e) {
       throw new CertificateException(
-          ("the certificate of %s is not from an authority that the federation lists for %s:"
-                  + " renew it, or update the federation file")
-              .formatted(caller, caller.site()),
+          "the certificate of %s %s for %s: renew it, or update the federation file"
+              .formatted(caller, UNKNOWN_AUTHORITY, caller.site()),
           e);
     }
   }

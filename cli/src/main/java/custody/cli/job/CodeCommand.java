@@ -37,6 +37,20 @@ public final class CodeCommand {
     void each(CustodyClient client, Consumer<String> action) {
       Sites.eachZone(client, zone, action);
     }
+
+    /** With no zone named, only those that the user operates, if there are others. */
+    void eachOperated(CustodyClient client, ConnectionOptions connection, Consumer<String> action) {
+      List<String> all = Sites.zones(client.directory(), zone);
+      List<String> operated = connection.operatedSites(client.directory());
+      List<String> own = all.stream().filter(operated::contains).toList();
+      if (own.isEmpty() || own.equals(all)) {
+        each(client, action);
+      } else {
+        System.err.printf(
+            "This is only for the zones that you operate: %s.%n", String.join(", ", own));
+        Sites.each(own, action);
+      }
+    }
   }
 
   @Command(
@@ -108,8 +122,9 @@ public final class CodeCommand {
           "zone kind version fingerprint",
           NO_CHANGE,
           rows ->
-              zones.each(
+              zones.eachOperated(
                   client,
+                  connection,
                   zone -> {
                     ZoneInfo info = await(client.zone(zone).info());
                     for (Code code : offered(info).distinct().toList()) {
@@ -144,7 +159,7 @@ public final class CodeCommand {
       @Mixin Listing listing) {
     try (CustodyClient client = connection.open()) {
       var drop = new CodeDrop(client, kind, version, connection.timeout());
-      zones.each(client, drop::addZone);
+      zones.eachOperated(client, connection, drop::addZone);
       drop.requireUnused();
       List<String> dropped = drop.dropUnlessUsed();
       listing.print(

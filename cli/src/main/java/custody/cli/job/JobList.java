@@ -17,6 +17,7 @@ import custody.api.Site;
 import custody.cli.Sites;
 import custody.client.CustodyClient;
 import custody.client.CustodyException;
+import custody.client.StoppedZones;
 import custody.lineage.Labels;
 import custody.lineage.Succession;
 import java.util.ArrayDeque;
@@ -59,6 +60,7 @@ final class JobList {
   private final Map<String, String> labels;
   private final ArrayDeque<Coming> coming = new ArrayDeque<>();
   private final Map<String, CustodyException> silentSites = new HashMap<>();
+  private final Map<String, CustodyException> stoppedZones = new HashMap<>();
   private final List<Sighting> ofOneJob = new ArrayList<>();
 
   JobList(CustodyClient client, Map<String, String> labels) {
@@ -73,7 +75,7 @@ final class JobList {
     try {
       Sites.merge(
           sites,
-          site -> zone == null ? sightings(site) : withPauses(sightings(site)),
+          site -> zone == null ? noneIfStopped(site, sightings(site)) : withPauses(sightings(site)),
           BY_ID,
           sighting -> {
             if (!ofOneJob.isEmpty() && BY_ID.compare(ofOneJob.getFirst(), sighting) != 0) {
@@ -101,6 +103,26 @@ final class JobList {
             new Sighting(
                 JobInfo.newBuilder().setJob(job.getJob()).setPaused(job.getPaused()).build(),
                 job.getHead()));
+  }
+
+  /** A job that the sink puts in such a zone all the same fails the list at its end. */
+  private Stream<Sighting> noneIfStopped(String site, Stream<Sighting> listed) {
+    Iterator<Sighting> all = listed.iterator();
+    return Streams.stream(
+        new AbstractIterator<Sighting>() {
+          @Override
+          protected @Nullable Sighting computeNext() {
+            try {
+              return all.hasNext() ? all.next() : endOfData();
+            } catch (CustodyException e) {
+              if (!StoppedZones.isWhy(e)) {
+                throw e;
+              }
+              stoppedZones.put(site, e);
+              return endOfData();
+            }
+          }
+        });
   }
 
   /** A merge reads ahead, so a shard's failure is noted before any row that it lacks is ended. */
@@ -207,6 +229,9 @@ final class JobList {
       coming.add(new Coming(row.getZone(), true, CompletableFuture.completedFuture(row)));
     }
     Head head = choice.toLookUp();
+    if (head != null && stoppedZones.containsKey(head.getZone())) {
+      silentSites.put(head.getZone(), stoppedZones.get(head.getZone()));
+    }
     if (head != null && !isWrittenOff(head.getZone()) && !silentSites.containsKey(head.getZone())) {
       coming.add(new Coming(head.getZone(), false, client.locate(head.getJob())));
     }

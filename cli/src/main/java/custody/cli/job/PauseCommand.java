@@ -2,6 +2,7 @@ package custody.cli.job;
 
 import static custody.client.CustodyClient.await;
 
+import custody.api.SinkJob;
 import custody.cli.ConnectionOptions;
 import custody.cli.Exit;
 import custody.cli.Failure;
@@ -96,7 +97,13 @@ abstract class PauseCommand implements Callable<Integer> {
               pauses ? "Pausing" : "Resuming",
               client.directory().shards(),
               jobs,
-              job -> change(client, job).thenApply(changed -> Bulk.Outcome.good(outcome(changed))))
+              job -> {
+                CompletableFuture<Bulk.Outcome> outcome =
+                    change(client, job).thenApply(changed -> Bulk.Outcome.good(outcome(changed)));
+                return wanted.isEmpty()
+                    ? outcome
+                    : Selection.unlessEnded(client, job.job(), outcome);
+              })
           .report(output);
     }
   }
@@ -112,17 +119,14 @@ abstract class PauseCommand implements Callable<Integer> {
       return ids.stream().distinct().map(id -> new Chosen(0, id)).toList();
     }
     // Only the sink's list misses no job that is on the move.
-    List<Chosen> found =
-        client
-            .sink()
-            .heads()
-            .filter(job -> JobList.isWanted(job, wanted))
-            .map(job -> new Chosen(0, job.getJob()))
-            .toList();
+    List<SinkJob> found =
+        client.sink().heads().filter(job -> JobList.isWanted(job, wanted)).toList();
     if (found.isEmpty()) {
       throw Failure.failed("no job has the labels %s", Labels.encode(wanted));
     }
-    return found;
+    return Selection.inOwnZones(found, client, connection).stream()
+        .map(job -> new Chosen(0, job.getJob()))
+        .toList();
   }
 
   private CompletableFuture<Boolean> change(CustodyClient client, Chosen chosen) {

@@ -26,6 +26,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.function.Predicate;
 import java.util.stream.Gatherers;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -182,12 +183,14 @@ public final class SenderCommand {
 
   private static List<SiteReport> glance(CustodyClient client) {
     List<String> zones = Sites.zones(client.directory(), null);
-    return zones.stream()
-        .gather(
-            Gatherers.mapConcurrent(
-                zones.size(),
-                it -> SiteReports.ask(client, Sites.site(client.directory(), it), GLANCE)))
-        .toList();
+    List<SiteReport> reports =
+        zones.stream()
+            .gather(
+                Gatherers.mapConcurrent(zones.size(), it -> SiteReports.find(client, it, GLANCE)))
+            .toList();
+    Sites.requireListed(
+        client.directory(), reports.stream().flatMap(it -> Stream.ofNullable(it.zone())).toList());
+    return reports;
   }
 
   /** Of the zones that answered. */

@@ -9,6 +9,9 @@ import custody.cli.Text;
 import custody.cli.delivery.Decisions;
 import custody.cli.output.Output;
 import custody.client.CustodyClient;
+import custody.client.Polling;
+import java.time.Duration;
+import java.util.function.Predicate;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -22,6 +25,9 @@ import picocli.CommandLine.Parameters;
         "%nThis cannot be undone. The instruction stays in `custody job history`, with who skipped"
             + " it and why. A job that has failed is then started again.")
 final class SkipCommand implements Runnable {
+  /** Somewhat over a worker's usual {@code step_timeout_ms}. */
+  private static final Duration LONGEST_STEP = Duration.ofSeconds(15);
+
   @Parameters(index = "0", paramLabel = "JOB", description = "The job's id.")
   String job = "";
 
@@ -40,10 +46,26 @@ final class SkipCommand implements Runnable {
       Decision skipped = await(client.job(job).skip(number, reason));
       String record = Text.printable(Decisions.describe("skipped", skipped));
       output.say(skipped, "Instruction %d of %s was %s".formatted(number, job, record));
-      if (await(client.locate(job)).getStatus() == JobInfo.Status.FAILED
+      if (afterStepUnderWay(client).getStatus() == JobInfo.Status.FAILED
           && await(client.retry(job)).getRetried()) {
         System.err.println(job + " had failed, and is starting again.");
       }
     }
+  }
+
+  /** A worker may have been given the instruction just before the skip, and may yet fail on it. */
+  private JobInfo afterStepUnderWay(CustodyClient client) {
+    JobInfo first = await(client.locate(job));
+    Predicate<JobInfo> isPast = it -> !mayBeStepping(it) || it.getLastStep() > first.getLastStep();
+    return isPast.test(first)
+        ? first
+        : Polling.until(() -> await(client.locate(job)), isPast, LONGEST_STEP);
+  }
+
+  private boolean mayBeStepping(JobInfo info) {
+    return info.getStatus() == JobInfo.Status.RUNNING
+        && info.hasLive()
+        && info.getLive().getConsumed() < number
+        && (info.getLive().getWakes() || info.getDueMs() <= System.currentTimeMillis());
   }
 }

@@ -87,18 +87,19 @@ final class UpgradeCommand implements Callable<Integer> {
 
   private List<Chosen> ofKind(CustodyClient client) {
     Map<String, String> wanted = labels.get();
-    List<Chosen> found =
+    List<SinkJob> found =
         client
             .sink()
             .heads()
             .filter(job -> stillSteps(job, kind) && JobList.isWanted(job, wanted))
-            .map(job -> new Chosen(0, job.getJob(), job.getVersions().getVersion()))
             .toList();
     if (found.isEmpty()) {
       throw Failure.failed(
           "no job has the kind %s%s", kind, wanted.isEmpty() ? "" : " and those labels");
     }
-    return found;
+    return Selection.inOwnZones(found, client, connection).stream()
+        .map(job -> new Chosen(0, job.getJob(), job.getVersions().getVersion()))
+        .toList();
   }
 
   static boolean stillSteps(SinkJob job, String kind) {
@@ -114,9 +115,11 @@ final class UpgradeCommand implements Callable<Integer> {
       pace.acquire();
     }
     String unchanged = "already at version " + Math.max(version, chosen.version());
-    return client
-        .job(chosen.job())
-        .upgrade(version, reason)
-        .thenApply(changed -> Bulk.Outcome.good(changed ? "upgraded" : unchanged));
+    CompletableFuture<Bulk.Outcome> outcome =
+        client
+            .job(chosen.job())
+            .upgrade(version, reason)
+            .thenApply(changed -> Bulk.Outcome.good(changed ? "upgraded" : unchanged));
+    return ids.isEmpty() ? Selection.unlessEnded(client, chosen.job(), outcome) : outcome;
   }
 }

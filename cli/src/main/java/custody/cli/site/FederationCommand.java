@@ -101,7 +101,7 @@ public final class FederationCommand {
                 .formatted(
                     file, newer.stream().map(FederationCommand::news).collect(joining(", "))));
       }
-      requireLostZonesKeys(client, answered);
+      requireAllOfSinks(client, answered);
     }
   }
 
@@ -111,19 +111,27 @@ public final class FederationCommand {
         : "version " + site.getVersion() + " of " + site.getName();
   }
 
-  /** A site keeps no signed description of a zone that it wrote off before format 8. */
-  private static void requireLostZonesKeys(CustodyClient client, Set<String> answered) {
+  /**
+   * No root key in the file vouches for a new zone. And a site keeps no signed description of a
+   * zone that it wrote off before format 8.
+   */
+  private static void requireAllOfSinks(CustodyClient client, Set<String> answered) {
     List<String> shards = answered.stream().filter(Shards::isSink).limit(1).toList();
     var atSink = Sites.ask(shards, it -> client.sink().shard(it).info());
-    for (Site lost : Sites.newestIn(List.copyOf(atSink.values())).zones()) {
-      Site filed = client.directory().site(lost.getName());
-      if (lost.getWrittenOff()
+    for (Site zone : Sites.newestIn(List.copyOf(atSink.values())).zones()) {
+      Site filed = client.directory().site(zone.getName());
+      if (filed == null && !zone.getWrittenOff()) {
+        throw new Failure(
+            Exit.NO_ANSWER,
+            "the federation file still lacks %s. Get its site.json, for `custody federation add`"
+                .formatted(zone.getName()));
+      } else if (zone.getWrittenOff()
           && filed != null
-          && !filed.getRevokedKeysList().containsAll(lost.getRevokedKeysList())) {
+          && !filed.getRevokedKeysList().containsAll(zone.getRevokedKeysList())) {
         throw new Failure(
             Exit.NO_ANSWER,
             "%s revoked keys before it was written off, and no site can prove that. Get its last site.json, for `custody federation add`"
-                .formatted(lost.getName()));
+                .formatted(zone.getName()));
       }
     }
   }
@@ -146,6 +154,7 @@ public final class FederationCommand {
             "you operate no site but %s. Give an operator's --credentials", name);
       }
       output.say(told, told.toString());
+      Sites.requireListedBy(client, told.told());
     }
   }
 

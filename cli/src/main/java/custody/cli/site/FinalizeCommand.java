@@ -71,9 +71,7 @@ public final class FinalizeCommand implements Runnable {
       Directory directory = client.directory();
       List<String> names = sites.stream().flatMap(it -> expand(directory, it)).distinct().toList();
       List<SiteReport> reports =
-          names.stream()
-              .map(name -> SiteReports.ask(client, Sites.site(directory, name), client.timeout()))
-              .toList();
+          names.stream().map(name -> SiteReports.find(client, name, client.timeout())).toList();
       requireReady(client, reports);
       Sites.each(names, name -> finalizeSite(client, name));
     }

@@ -73,8 +73,8 @@ final class MayStopCommand implements Callable<Integer> {
 
   /** The site may have more replicas than the federation file lists. */
   private SiteReport ask(CustodyClient client) {
-    Site filed = Sites.site(client.directory(), name);
-    SiteReport report = SiteReports.ask(client, filed, client.timeout());
+    SiteReport report = SiteReports.find(client, name, client.timeout());
+    Site filed = report.site();
     Site own =
         report.zone() != null
             ? report.zone().getSite()

@@ -7,8 +7,6 @@ import custody.cli.Failure;
 import custody.cli.output.Output;
 import custody.keys.SiteChange;
 import custody.keys.SiteKeys;
-import custody.lineage.Authorities;
-import custody.transport.Directory;
 import custody.transport.FederationFile;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -43,15 +41,19 @@ final class OwnSite {
     return FederationFile.readSite(directory().resolve(SiteKeys.SITE));
   }
 
-  /** The same as {@link #directory}, for issuing certificates, which needs no running site. */
+  /**
+   * The same as {@link #directory}, for issuing certificates. That must work while every site is
+   * down, so it refuses only if the federation file or a running site shows that the keys are old.
+   */
   Path issuingDirectory() {
     Path file = connection.home().federationPath();
     Site own = description();
-    Site filed = Files.exists(file) ? new Directory(FederationFile.read(file)).site(name) : null;
-    if (filed != null && Authorities.revives(filed, own)) {
+    String sign =
+        Files.exists(file) ? new OldKeys(connection, own).find(FederationFile.read(file)) : "";
+    if (!sign.isEmpty()) {
       throw Failure.badInput(
-          "%s has an authority that %s shows as revoked, so it is from an old backup. Put back the newest root/ and site.json",
-          directory(), file);
+          "%s, so %s is from an old backup. Put back the newest root/, site.json and federation file",
+          sign, directory());
     }
     return directory();
   }

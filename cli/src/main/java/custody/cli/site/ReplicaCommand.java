@@ -169,6 +169,9 @@ public final class ReplicaCommand {
       @Mixin ConnectionOptions connection,
       @Mixin Output output) {
     try (CustodyClient client = connection.open()) {
+      if (!answers(client, Sites.site(client.directory(), site), number)) {
+        var _ = await(client.learnAbout(site));
+      }
       String address = member(Sites.site(client.directory(), site), number).getAddress();
       ReplicaInfo info = await(client.replica(site, address, client.timeout()));
       if (!mayNeedVouch(info)) {
@@ -184,6 +187,16 @@ public final class ReplicaCommand {
             "Replica %d of %s now trusts its disk.".formatted(number, site));
       }
     }
+  }
+
+  private static boolean answers(CustodyClient client, Site site, int number) {
+    return site.getReplicasList().stream()
+        .filter(it -> it.getNumber() == number)
+        .anyMatch(it ->
+            client
+                .replica(site.getName(), it.getAddress(), client.timeout())
+                .handle((_, failure) -> failure == null)
+                .join());
   }
 
   /** One that has never stopped needs a vouch too, before it counts a suspended replica. */

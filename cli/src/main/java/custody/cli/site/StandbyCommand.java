@@ -125,8 +125,7 @@ public final class StandbyCommand {
       ZoneClient asked = client.zone(Sites.zone(client.directory(), zone));
       if (!wait
           && !SiteReport.mayHaveLeader(
-              SiteReports.askReplicas(
-                  client, Sites.site(client.directory(), zone), connection.timeout()))) {
+              SiteReports.find(client, zone, connection.timeout()).replicas())) {
         throw new Failure(
             Exit.NO_ANSWER,
             "%1$s has no leader. `custody takeover %1$s --dry-run` asks its standbys what they have"

@@ -7,6 +7,7 @@ import custody.api.Member;
 import custody.api.Reply;
 import custody.api.Site;
 import custody.cli.Errors;
+import custody.cli.Sites;
 import custody.client.CustodyClient;
 import custody.client.CustodyException;
 import custody.server.health.ReplicaReport;
@@ -18,6 +19,17 @@ import java.util.concurrent.CompletableFuture;
 /** Asks a site and its replicas how they are. Each method blocks, and throws nothing. */
 public final class SiteReports {
   private SiteReports() {}
+
+  /** Like {@link #ask}, but follows a site that has moved since the federation file was written. */
+  public static SiteReport find(CustodyClient client, String name, Duration timeout) {
+    SiteReport report = ask(client, Sites.site(client.directory(), name), timeout);
+    if (report.answered()) {
+      return report;
+    }
+    var _ = await(client.learnAbout(name));
+    Site newest = Sites.site(client.directory(), name);
+    return newest.equals(report.site()) ? report : ask(client, newest, timeout);
+  }
 
   /** Waits for each replica, and then for the leader. */
   public static SiteReport ask(CustodyClient client, Site site, Duration timeout) {

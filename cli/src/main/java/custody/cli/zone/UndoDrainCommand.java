@@ -202,6 +202,7 @@ final class UndoDrainCommand implements Callable<Integer> {
       }
       endings.values().forEach(it -> it.leftJobs().forEach(left -> away.remove(left.getJob())));
     }
+    boolean isAwayKnown = undone.getUnsettled() == 0 && leftOut.isEmpty();
     output.show(
         new Result(undone.getPlan().getId(), undone.getMoved(), back, endings, away),
         () -> {
@@ -214,6 +215,13 @@ final class UndoDrainCommand implements Callable<Integer> {
                           Text.number(back),
                           Text.count(undone.getMoved(), "job"),
                           undone.getPlan().getId())));
+          long named =
+              away.size() + endings.values().stream().mapToLong(it -> it.leftJobs().size()).sum();
+          if (isAwayKnown && back + named < undone.getMoved()) {
+            System.out.printf(
+                "%s of the others had ended, or had come back before.%n",
+                Text.number(undone.getMoved() - back - named));
+          }
           jobsAway.print(away);
         });
     return away.isEmpty() && endings.values().stream().allMatch(DrainWatch.Ending::isComplete)

@@ -74,14 +74,14 @@ public final class UndoTakeoverCommand implements Callable<Integer> {
         exit = bringHome(returns);
       }
       returns.leftOut().throwIfAny();
+      Sites.requireListedBy(client, Sites.names(client.directory()));
       return exit;
     }
   }
 
   /** The standbys' drains would wait two minutes for it, and then give up. */
   private void requireReady(CustodyClient client) {
-    ZoneInfo home =
-        SiteReports.ask(client, Sites.site(client.directory(), zone), client.timeout()).zone();
+    ZoneInfo home = SiteReports.find(client, zone, client.timeout()).zone();
     if (home == null || !home.getRestored().isEmpty()) {
       throw Failure.failed(
           "%1$s %2$s, so it can take no job yet. `custody status %1$s` says what to do first",

@@ -6,15 +6,27 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import custody.api.Effect;
+import custody.api.Replies;
+import custody.api.Reply;
+import custody.api.Request;
+import custody.api.Requests;
+import custody.api.SendToJobRequest;
+import custody.api.SessionGrpc;
 import custody.client.CustodyClient;
 import custody.client.CustodyException;
 import custody.drill.LocalCluster;
 import custody.drill.job.LiveSettlementJob;
 import custody.drill.job.SettlementJob;
+import custody.transport.Credentials;
+import custody.transport.Dialer;
+import custody.transport.LeaderStream;
+import custody.transport.Route;
 import io.grpc.Status;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
@@ -32,6 +44,48 @@ class SenderIT {
   @AutoClose private final CustodyClient operator = cluster.client();
   private final AtomicInteger sent = new AtomicInteger();
   private volatile boolean hasEnded;
+
+  /** To the zone, a killed caller's link that was cut looks like this stream. */
+  @Test
+  void aCallThatComesOutOfASilentLinkIsAskedForAgainIfItsJobWasLookedAt() throws Exception {
+    ByteString state =
+        LiveSettlementJob.initialState(SettlementJob.initialState("net", 64, 3_600_000));
+    await(operator.create("z01", "net", LiveSettlementJob.KIND, Map.of(), state));
+    var replies = new LinkedBlockingQueue<Reply>();
+    var handler =
+        new LeaderStream.Handler<Replies>() {
+          @Override
+          public void onConnected() {}
+
+          @Override
+          public void onMessage(Replies message) {
+            replies.addAll(message.getRepliesList());
+          }
+
+          @Override
+          public void onDisconnected() {}
+        };
+    var credentials = Credentials.load(cluster.home().resolve("z01/operator"));
+    var silent = new LeaderStream.Timing(Duration.ZERO, Duration.ofMinutes(5));
+    var send = SendToJobRequest.newBuilder().setJob("net");
+    send.addInstructionsBuilder().setKey("late").setBody(ByteString.copyFromUtf8("1"));
+    try (var dialer = new Dialer(credentials, operator.directory(), Route.DIRECT);
+        var stream =
+            new LeaderStream<>(dialer, "z01", SessionGrpc.getOpenMethod(), silent, handler)) {
+      stream.start();
+      eventually(() -> assertThat(stream.address()).isNotNull());
+      Thread.sleep(Duration.ofSeconds(1));
+      eventually(() -> assertThat(await(operator.locate("net")).getProblem()).isEmpty());
+
+      var late = Requests.newBuilder().setClient(7).setStream(1);
+      assertThat(
+              stream.send(
+                  late.addRequests(Request.newBuilder().setId(1).setSendToJob(send)).build()))
+          .isTrue();
+
+      assertThat(replies.take().getRefusal().getAskAgain()).isTrue();
+    }
+  }
 
   @Test
   void aSenderLosesNoInstructionThroughADrainAndATakeover() throws Exception {

@@ -8,6 +8,7 @@ import custody.api.Reply;
 import custody.api.Request;
 import custody.api.SinkJob;
 import custody.client.CustodyClient;
+import custody.client.StoppedZones;
 import custody.lineage.Labels;
 import custody.lineage.Rosters;
 import java.time.Duration;
@@ -49,7 +50,9 @@ public final class Auditor {
   /** Goes by the client's federation as it is at each question, and by the client's timeout. */
   public Auditor(CustodyClient client) {
     this(
-        (site, request) -> client.exchange(site, request, client.timeout()),
+        (site, request) ->
+            StoppedZones.failIfStopped(
+                client, site, client.exchange(site, request, client.timeout())),
         client.directory()::federation,
         client.timeout());
   }
