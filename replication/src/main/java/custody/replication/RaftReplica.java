@@ -78,6 +78,7 @@ final class RaftReplica<E> implements Replica {
   private volatile double cpuWaitShare;
   private volatile @Nullable Throwable failure;
   private boolean retiring;
+  private boolean wasOutOfDisk;
   private boolean mustEraseDamaged;
 
   RaftReplica(
@@ -369,6 +370,10 @@ final class RaftReplica<E> implements Replica {
     if (!suspended.equals(before.newest().getSuspendedList())) {
       LOG.info(
           "the suspended replicas are now {}", suspended.stream().map(Member::getNumber).toList());
+    }
+    if (raft.isOutOfDisk() != wasOutOfDisk) {
+      wasOutOfDisk = !wasOutOfDisk;
+      LOG.warn(wasOutOfDisk ? "out of disk, so this replica stores no more" : "it has disk again");
     }
     Member leader = view.leader();
     if (leader != null && !leader.equals(before.leader())) {

@@ -1,6 +1,7 @@
 package custody.replication;
 
 import com.google.common.collect.Comparators;
+import custody.replication.raft.Raft;
 import java.time.Duration;
 import java.time.temporal.ChronoUnit;
 
@@ -14,8 +15,10 @@ import java.time.temporal.ChronoUnit;
  * @param purgeAge how long the log is kept for a member that is away, and how often the rows' files
  *     are purged of what was erased
  * @param spareBytes with less free disk than this, a replica that is copying drops its old data
+ * @param leastBytes and with less than this it fetches no more
  */
-record Retention(long logBytes, Duration logAge, Duration purgeAge, long spareBytes) {
+record Retention(
+    long logBytes, Duration logAge, Duration purgeAge, long spareBytes, long leastBytes) {
   static final Retention DEFAULT =
       new Retention(32 << 20, Duration.ofMinutes(1), Duration.ofSeconds(150));
   static final Retention WITHOUT_PURGE =
@@ -24,6 +27,10 @@ record Retention(long logBytes, Duration logAge, Duration purgeAge, long spareBy
   /** By default there is room to spare for a compaction or two. */
   Retention(long logBytes, Duration logAge, Duration purgeAge) {
     this(logBytes, logAge, purgeAge, 256 << 20);
+  }
+
+  Retention(long logBytes, Duration logAge, Duration purgeAge, long spareBytes) {
+    this(logBytes, logAge, purgeAge, spareBytes, Raft.LEAST_FREE_BYTES);
   }
 
   /** How long a copy may put off an erasure: in the replica's old data, or behind other writes. */

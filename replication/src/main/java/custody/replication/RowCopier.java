@@ -171,6 +171,10 @@ final class RowCopier {
     return directory.freeBytes() < retention.spareBytes();
   }
 
+  private boolean isOutOfRoom() {
+    return directory.freeBytes() < retention.leastBytes();
+  }
+
   private void tidy(Incoming rows) throws IOException {
     if (reasonToDropOldData() != null) {
       directory.eraseDamaged();
@@ -187,11 +191,13 @@ final class RowCopier {
     try {
       Incoming rows = openCopy();
       rows.salvage();
-      LOG.info("copying the rows of replica {}", source.getNumber());
       if (!uncompared.isRunning()) {
         uncompared.start();
       }
-      boolean isComplete = receive(source, rows);
+      if (isOutOfRoom() && !storage.rows().snapshot().hasPosition()) {
+        freeRoom(rows);
+      }
+      boolean isComplete = !isOutOfRoom() && receive(source, rows);
       eraseIfOverdue(rows, ByteString.EMPTY);
       rows.flush();
       if (isComplete && Past.leadsUpTo(storage.disk().state(), rows.snapshot().getPosition())) {
@@ -208,6 +214,7 @@ final class RowCopier {
   }
 
   private boolean receive(Member source, Incoming rows) throws IOException {
+    LOG.info("copying the rows of replica {}", source.getNumber());
     try {
       var call =
           new CopyCall(
@@ -219,7 +226,9 @@ final class RowCopier {
                   Comparators.min(CopyCall.STALL, retention.copyAge()), retention.copyAge()),
               () -> isGone(source),
               () -> silent.contains(source) && leader() == null);
-      compare(call, rows);
+      if (!compare(call, rows)) {
+        return false;
+      }
       uncompared.reset();
       boolean isComplete = fill(call, rows);
       call.end();
@@ -252,7 +261,8 @@ final class RowCopier {
         : null;
   }
 
-  private void compare(CopyCall call, Incoming rows)
+  /** Returns false if it has run out of room. */
+  private boolean compare(CopyCall call, Incoming rows)
       throws StatusException,
           TimeoutException,
           InterruptedException,
@@ -267,7 +277,11 @@ final class RowCopier {
         spans = rows.spansFrom(next, SPANS_AT_ONCE);
       }
       rows.apply(read(call));
+      if (isOutOfRoom()) {
+        return false;
+      }
     }
+    return true;
   }
 
   /** The copy began as the old data, and keeps its erased states until they have been compared. */
@@ -278,7 +292,7 @@ final class RowCopier {
     }
   }
 
-  /** Returns false if it cannot go on until the replica has dropped its own data. */
+  /** Returns false if it cannot go on until the replica has dropped its own data, or has room. */
   private boolean fill(CopyCall call, Incoming rows)
       throws StatusException, TimeoutException, InterruptedException, IOException {
     var unflushed = Stopwatch.createStarted();
@@ -289,9 +303,10 @@ final class RowCopier {
         if (storage.rows().snapshot().hasPosition()) {
           return false;
         }
-        directory.eraseDamaged();
-        rows.compact();
-        isCompact = true;
+        freeRoom(rows);
+      }
+      if (isOutOfRoom()) {
+        return false;
       }
       changes = read(call);
       rows.apply(changes);
@@ -301,6 +316,14 @@ final class RowCopier {
       }
     } while (!changes.getComplete());
     return true;
+  }
+
+  private void freeRoom(Incoming rows) throws IOException {
+    if (!isCompact) {
+      directory.eraseDamaged();
+      rows.compact();
+      isCompact = true;
+    }
   }
 
   private Changes read(CopyCall call)

@@ -284,6 +284,24 @@ class CopyTest {
   }
 
   @Test
+  void aCopyFetchesNothingWhileItsDiskIsFull() throws IOException {
+    try (Group group = filled()) {
+      int number = missAMebibyte(group);
+      Retention usual = group.retention;
+      group.retention =
+          new Retention(1 << 10, ofMillis(200), ofDays(1), Long.MAX_VALUE, Long.MAX_VALUE);
+      group.start(number);
+      await("it would copy", () -> Files.exists(group.directory(number).resolve("incoming")));
+      Group.holds("nothing is fetched", () -> group.network.callBytes.get() < NOTE_BYTES);
+
+      group.stop(number);
+      group.retention = usual;
+      group.start(number);
+      group.awaitAgreement();
+    }
+  }
+
+  @Test
   void aReplicaThatDropsItsDataStillMakesAMajorityWithTheLeader() throws IOException {
     try (Group group = filled()) {
       int number = missAMebibyte(group);

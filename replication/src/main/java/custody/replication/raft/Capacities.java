@@ -16,6 +16,11 @@ final class Capacities {
 
   private final Map<Member, Capacity> reported = new HashMap<>();
 
+  /** Well over the least, so that disks which fill together do not stop one of their replicas. */
+  static boolean hasDiskToSpare(Capacity capacity) {
+    return capacity.getFreeDiskBytes() >= 2 * Raft.LEAST_FREE_BYTES;
+  }
+
   void onReport(Member member, Condition condition) {
     if (condition.hasCapacity()) {
       reported.put(member, condition.getCapacity());

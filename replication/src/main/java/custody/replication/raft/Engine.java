@@ -164,6 +164,8 @@ final class Engine {
       checkAgreement(message.getTerm(), message.getAppend());
       node.silences.onTold(message.getAppend());
       node.isStraggling = message.getAppend().getStraggling();
+      node.replicaHealth.onDiskOfMajority(
+          answering.getMajorityHasDisk(), node.log.last().getIndex() < answering.getCommitted());
     }
     if (elections.shouldAskAgain(message)) {
       var preVote = Canvass.newBuilder().setTrial(true).setLast(node.log.last());
@@ -226,6 +228,7 @@ final class Engine {
       return message;
     }
     feed.behind = message.getAppended().getBehind();
+    feed.isOutOfDisk = message.getAppended().getCondition().getOutOfDisk();
     Leadership leading = requireNonNull(leadership);
     leading.onReport(from, message.getAppended());
     if (!message.getAppended().hasGap()) {
@@ -304,6 +307,7 @@ final class Engine {
     append.setCommittedIfStored(leadership.committedIfStoredBy(to));
     append.setSpareThrough(leadership.spareThrough());
     append.setStraggling(leadership.isOverdue(to));
+    append.setMajorityHasDisk(leadership.majorityHasDisk());
     if (append.getCompacted()) {
       // The library's commit index can be behind the rows, whose terms the follower must inherit.
       append.addAllTermEnds(node.past.termEnds()).setCommitted(node.committed());

@@ -32,6 +32,9 @@ final class FollowerFeed {
   /** Whether the follower last said that it has many entries yet to apply. */
   boolean behind;
 
+  /** Likewise, that it has no room for entries. It then gets only heartbeats. */
+  boolean isOutOfDisk;
+
   private final Node node;
   private final FollowerState progress;
   private final Queue<Batch> unanswered = new ArrayDeque<>();
@@ -216,7 +219,7 @@ final class FollowerFeed {
       return append.setPrevious(node.log.base()).setCompacted(true);
     }
     append.setPrevious(node.log.positionAt(next - 1));
-    for (long bytes = 0; next <= last && bytes < BATCH_BYTES; next++) {
+    for (long bytes = 0; next <= last && bytes < BATCH_BYTES && !isOutOfDisk; next++) {
       LogRecord record = requireNonNull(node.log.read(next));
       append.addRecords(record);
       bytes += record.getSerializedSize();

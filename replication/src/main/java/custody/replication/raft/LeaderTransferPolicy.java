@@ -177,7 +177,9 @@ final class LeaderTransferPolicy {
             .anyMatch(
                 it -> !ReplicaHealth.isSite(it) && now >= allowance(it, shared * SETTLING_TICKS));
     String reason;
-    if ((hearsMore || isWorkersTurn) && heir.stalled() < ReplicaHealth.SLOW) {
+    if (own.isOutOfDisk() && Capacities.hasDiskToSpare(heir.condition.getCapacity())) {
+      reason = "this replica is out of disk";
+    } else if ((hearsMore || isWorkersTurn) && heir.stalled() < ReplicaHealth.SLOW) {
       reason = "it hears " + String.join(", ", unheard) + ", and this replica does not";
     } else if (gain >= 0
         && lost >= ReplicaHealth.SLOW

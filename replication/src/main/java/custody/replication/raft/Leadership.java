@@ -59,6 +59,7 @@ final class Leadership {
   private final LeaderTransferPolicy transferPolicy;
   private @Nullable Member chosen;
   private @Nullable MemberChange change;
+  private boolean majorityHasDisk;
   private boolean isConfirming;
   private boolean reconfiguring;
   private boolean established;
@@ -147,9 +148,14 @@ final class Leadership {
         node.membership().getVotersCount());
   }
 
+  /** As of the last tick. */
+  boolean majorityHasDisk() {
+    return majorityHasDisk;
+  }
+
   long pinnedAfter() {
     return Entries.all(node.membership()).stream()
-        .filter(this::isInTouch)
+        .filter(member -> isInTouch(member) && !isOutOfDisk(member))
         .mapToLong(this::stored)
         .filter(stored -> stored >= node.log.base().getIndex())
         .min()
@@ -320,6 +326,8 @@ final class Leadership {
       library.toFollower(library.state().term());
       return;
     }
+    majorityHasDisk = Capacities.hasDiskToSpare(capacity());
+    node.replicaHealth.onDiskOfMajority(majorityHasDisk, /* isBehind= */ false);
     transferPolicy.tick();
     reserve.tick(transferPolicy.anyHearsMore());
     if (established && !leaving) {
@@ -421,7 +429,12 @@ final class Leadership {
 
   /** Whether it could take over without first catching up. */
   private boolean isReady(Member member) {
-    return !isBehind(member) && stored(member) >= committedLately;
+    return !isBehind(member) && !isOutOfDisk(member) && stored(member) >= committedLately;
+  }
+
+  private boolean isOutOfDisk(Member member) {
+    FollowerFeed feed = feed(member);
+    return feed != null && feed.isOutOfDisk;
   }
 
   private boolean isBehind(Member member) {

@@ -24,6 +24,9 @@ import org.jspecify.annotations.Nullable;
  * done.
  */
 public final class Raft {
+  /** With less free disk, a replica that its site can do without stores no more. */
+  public static final long LEAST_FREE_BYTES = 128L << 20;
+
   private final Node node;
   private final RestartCheck restartCheck;
   private final MemberWatch watch;
@@ -123,6 +126,11 @@ public final class Raft {
     return leadership == null ? node.replicaHealth.capacity() : leadership.capacity();
   }
 
+  /** Whether it takes no entries until it has more disk. */
+  public boolean isOutOfDisk() {
+    return node.replicaHealth.isOutOfDisk();
+  }
+
   /** This replica's own, which it tells its leader. */
   public void setCapacity(Capacity capacity) {
     node.replicaHealth.setCapacity(capacity);
@@ -159,6 +167,10 @@ public final class Raft {
   public String waitingFor() {
     if (disowned && leader() == null) {
       return "an empty data directory, since it has kept a halt that its leader's data does not have";
+    }
+    if (isOutOfDisk() && leadership() == null) {
+      return "more disk, since it has under %d MiB free. It will then catch up"
+          .formatted(LEAST_FREE_BYTES >> 20);
     }
     if (!restartCheck.isOpen()) {
       return restartCheck.waitingFor();

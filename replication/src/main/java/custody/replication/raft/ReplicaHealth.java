@@ -65,6 +65,7 @@ final class ReplicaHealth {
   private boolean wantsTurn;
   private int equipment;
   private Capacity capacity = Capacities.UNMEASURED;
+  private boolean isOutOfDisk;
   private boolean isInLeadersCity;
   private long untriedAt = WARM_TICKS;
 
@@ -101,6 +102,23 @@ final class ReplicaHealth {
 
   void setCapacity(Capacity capacity) {
     this.capacity = capacity;
+    isOutOfDisk &= isShortOfDisk();
+  }
+
+  private boolean isShortOfDisk() {
+    return capacity.getFreeDiskBytes() < Raft.LEAST_FREE_BYTES;
+  }
+
+  /**
+   * If no majority has disk, the site needs this replica, and refuses all the work that it can. But
+   * one that has stopped and fallen behind would fill what is left by catching up.
+   */
+  void onDiskOfMajority(boolean hasDisk, boolean isBehind) {
+    isOutOfDisk = isShortOfDisk() && (hasDisk || (isOutOfDisk && isBehind));
+  }
+
+  boolean isOutOfDisk() {
+    return isOutOfDisk;
   }
 
   void setInLeadersCity(boolean isThere) {
@@ -201,7 +219,7 @@ final class ReplicaHealth {
 
   /** Whether another replica would probably lead better. */
   boolean isIll() {
-    return stalled >= SLOW || !missed.isEmpty();
+    return stalled >= SLOW || !missed.isEmpty() || isOutOfDisk;
   }
 
   long silentTicks(String site) {
@@ -228,6 +246,7 @@ final class ReplicaHealth {
             .setMissed(missed.size())
             .setEquipment(equipment)
             .setCapacity(capacity)
+            .setOutOfDisk(isOutOfDisk)
             .setInLeadersCity(isInLeadersCity)
             .setUntried(now >= untriedAt)
             .setWantsTurn(wantsTurn && now >= WARM_TICKS)
