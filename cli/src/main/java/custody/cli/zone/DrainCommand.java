@@ -5,8 +5,6 @@ import static custody.client.CustodyClient.await;
 import custody.api.DrainInfo;
 import custody.api.DrainPlan;
 import custody.api.DrainPreview;
-import custody.api.LinkInfo;
-import custody.api.Site;
 import custody.api.UpdateDrainRequest;
 import custody.api.ZoneInfo;
 import custody.cli.ConnectionOptions;
@@ -21,14 +19,10 @@ import custody.cli.output.Output;
 import custody.client.CustodyClient;
 import custody.client.CustodyException;
 import custody.client.ZoneClient;
-import custody.core.Feature;
-import custody.core.Format;
 import custody.core.zone.Drains;
 import custody.core.zone.Governance;
-import custody.drill.Await;
 import custody.transport.Directory;
 import io.grpc.Status;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -36,8 +30,6 @@ import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.Callable;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.stream.Gatherers;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -54,8 +46,6 @@ import picocli.CommandLine.Parameters;
         "%nWithout --label or --unless it takes every job, and closes the zone until `zone open`."
             + " The zone runs the drain, so it goes on if this command is interrupted.")
 public final class DrainCommand implements Callable<Integer> {
-  private static final Duration PEERS_PATIENCE = Duration.ofSeconds(10);
-
   @Parameters(arity = "0..1", paramLabel = "ZONE", description = "The zone to drain.")
   @Nullable String zone;
 
@@ -134,41 +124,11 @@ public final class DrainCommand implements Callable<Integer> {
       ZoneInfo emptied = await(source.info());
       // It may have been reopened since an old drain.
       if (emptied.getClosed()) {
-        awaitPeersKnowingItIsEmpty(client, emptied);
+        new PeersOfEmptiedZone(client, emptied).await();
         new CopyHandOver(client, zone).await(emptied);
       }
     }
     return ending.exit();
-  }
-
-  /** Its operator may stop the zone next, and peers that had not heard would call that a fault. */
-  private static void awaitPeersKnowingItIsEmpty(CustodyClient client, ZoneInfo emptied) {
-    String name = emptied.getSite().getName();
-    List<Site> peers =
-        emptied.getLinksList().stream()
-            .filter(
-                link -> !link.getSilent() && new Format(emptied.getFormat()).has(Feature.TAKEOVERS))
-            .map(LinkInfo::getZone)
-            .filter(Sites.zones(client.directory(), null)::contains)
-            .map(peer -> Sites.site(client.directory(), peer))
-            .toList();
-    var _ =
-        Await.poll(
-            PEERS_PATIENCE,
-            Duration.ofMillis(200),
-            () ->
-                peers.stream()
-                    .gather(
-                        Gatherers.mapConcurrent(
-                            peers.size() + 1,
-                            peer -> SiteReports.ask(client, peer, PEERS_PATIENCE)))
-                    .flatMap(report -> Stream.ofNullable(report.zone()))
-                    .flatMap(peer -> peer.getLinksList().stream())
-                    .noneMatch(link ->
-                        link.getZone().equals(name)
-                            && link.getAdvertVersion() > 0
-                            && !link.getEmptied()),
-            haveHeard -> haveHeard);
   }
 
   private DrainPlan plan(Directory directory) {
