@@ -77,9 +77,12 @@ final class LiveInputs {
     return true;
   }
 
-  /** A job may sleep for long, and its inbox is not counted in the worker's room. */
-  void onSleep() {
-    if (known.stream().anyMatch(input -> input.getInstructionsCount() > 0)) {
+  /**
+   * A job may sleep for long, and its inbox is not counted in the worker's room. After a sleep that
+   * ends early it only asks, since its code must not see a deadline that may be years away.
+   */
+  void onSleep(boolean endsEarly) {
+    if (endsEarly || known.stream().anyMatch(input -> input.getInstructionsCount() > 0)) {
       known = List.of();
     }
   }

@@ -436,7 +436,7 @@ final class RunningJobs {
         compute(run, nowMs);
         return;
       }
-      run.inputs.onSleep();
+      run.inputs.onSleep(/* endsEarly= */ waitMs > LONGEST_FIRST_WAIT_MS);
     }
     reportPayment(run);
     sleep(run, waitMs > LONGEST_FIRST_WAIT_MS ? waitMs - waitMs / 100 : waitMs, nowMs);

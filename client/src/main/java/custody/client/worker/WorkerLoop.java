@@ -10,10 +10,12 @@ import com.google.common.collect.Maps;
 import com.google.common.collect.Table;
 import com.google.common.util.concurrent.Uninterruptibles;
 import custody.api.Encodings;
+import custody.api.GetSitesRequest;
 import custody.api.JobReport;
 import custody.api.Refusal;
 import custody.api.Replies;
 import custody.api.Reply;
+import custody.api.Request;
 import custody.api.Requests;
 import custody.api.SessionGrpc;
 import custody.api.Shards;
@@ -56,6 +58,9 @@ final class WorkerLoop {
   private static final long STATUS_EVERY_MS = 250;
   private static final long REFRESH_EVERY_MS = 1000;
   private static final long WARN_EVERY_MS = 10_000;
+
+  /** Below the ids of the core's calls. */
+  private static final long SITES_CALL_ID = 0;
 
   /** A worker that is leaving waits this long for the zone to take another job. */
   private static final long LEAVING_PATIENCE_MS = 1500;
@@ -257,6 +262,9 @@ final class WorkerLoop {
       refreshAtMs = nowMs + REFRESH_EVERY_MS;
       federation.refresh();
       describeSites();
+      if (!status.reachesZone()) {
+        askSinkForZone();
+      }
     }
     Starts.log(output.ready());
     unsent.addAll(output.toZone());
@@ -294,6 +302,19 @@ final class WorkerLoop {
             .toList());
   }
 
+  /** The zone may have replaced every replica that the federation file lists. */
+  private void askSinkForZone() {
+    String ownZone = dialer.credentials().caller().site();
+    var known =
+        GetSitesRequest.newBuilder()
+            .putVersions(ownZone, dialer.directory().versions().getOrDefault(ownZone, 0L));
+    var call = Request.newBuilder().setId(SITES_CALL_ID).setGetSites(known);
+    Requests message = Requests.newBuilder().addRequests(call).build();
+    for (LeaderStream<Requests, Replies> shard : shards) {
+      var _ = shard.send(message);
+    }
+  }
+
   /** A write that finds no room counts as refused, so the core sends it again. */
   private void write(WorkerCore.ToShard out, long nowMs) {
     if (!shards.get(out.shard()).send(out.requests())) {
@@ -305,10 +326,10 @@ final class WorkerLoop {
     }
   }
 
-  private void onOrders(WorkerOrders orders) {
-    for (Site site : orders.getSitesList()) {
+  private void learn(List<Site> sites) {
+    for (Site site : sites) {
       if (dialer.directory().learnIfSigned(site)) {
-        LOG.info("The zone has passed on version {} of {}", site.getVersion(), site.getName());
+        LOG.info("A site has passed on version {} of {}", site.getVersion(), site.getName());
       } else if (site.getVersion()
           > dialer.directory().versions().getOrDefault(site.getName(), 0L)) {
         LOG.warn(
@@ -317,6 +338,10 @@ final class WorkerLoop {
             site.getName());
       }
     }
+  }
+
+  private void onOrders(WorkerOrders orders) {
+    learn(orders.getSitesList());
     int jobsBefore = core.jobCount();
     core.onOrders(orders, nowMs());
     if (!orders.getRefusedKindsList().equals(refusedKinds)) {
@@ -338,7 +363,9 @@ final class WorkerLoop {
 
   private void onReplies(int shard, Replies replies) {
     for (Reply reply : replies.getRepliesList()) {
-      if (reply.hasRefusal() && nowMs() >= warnOfSinkAtMs) {
+      if (reply.getId() == SITES_CALL_ID) {
+        learn(reply.getGetSites().getSitesList());
+      } else if (reply.hasRefusal() && nowMs() >= warnOfSinkAtMs) {
         warnOfSinkAtMs = nowMs() + WARN_EVERY_MS;
         LOG.warn("The sink refused payments, which will wait: {}", reply.getRefusal().getMessage());
       }

@@ -42,6 +42,8 @@ final class StandIns implements AutoCloseable {
   /** The next request with a write in it is refused so many times over. */
   final AtomicInteger refusals = new AtomicInteger();
 
+  volatile List<Site> newsAtSink = List.of();
+
   private final List<Listener> listeners = new ArrayList<>();
   private final List<StreamObserver<WorkerOrders>> streams = new ArrayList<>();
   private final Path home;
@@ -84,6 +86,12 @@ final class StandIns implements AutoCloseable {
   }
 
   private void onRequests(Requests requests, StreamObserver<Replies> out) {
+    if (requests.getRequestsCount() == 1 && requests.getRequests(0).hasGetSites()) {
+      var reply = Reply.newBuilder().setId(requests.getRequests(0).getId());
+      reply.getGetSitesBuilder().addAllSites(newsAtSink);
+      out.onNext(Replies.newBuilder().addReplies(reply).build());
+      return;
+    }
     var refused = Replies.newBuilder();
     for (Request request : requests.getRequestsList()) {
       var reply =

@@ -13,6 +13,7 @@ import custody.api.JobReport.Event;
 import custody.api.Limits;
 import custody.api.Order;
 import custody.api.Site;
+import custody.keys.SiteDirectory;
 import custody.transport.FederationFile;
 import custody.transport.Route;
 import java.io.ByteArrayOutputStream;
@@ -132,6 +133,22 @@ class WorkerTest {
           right.toBuilder()
               .setZones(0, zone.toBuilder().setVersion(zone.getVersion() + 1))
               .build());
+      assertThat(awaitCompleteInventory().getWorker()).isEqualTo(worker.id());
+    }
+  }
+
+  @Test
+  @Timeout(30)
+  void asksTheSinkForAZoneThatHasLeftEveryAddressInItsFile() throws Exception {
+    Path file = sites.config.federationFile();
+    Federation right = FederationFile.read(file);
+    Federation.Builder old = right.toBuilder();
+    old.getZonesBuilder(0).setReplicas(0, right.getSink().getReplicas(0));
+    FederationFile.write(file, old.build());
+    var zone = new SiteDirectory(home.resolve("z01"));
+    sites.newsAtSink = List.of(zone.publish(right.getZones(0).toBuilder()));
+
+    try (var worker = Worker.start(sites.config, THREE_STEPS)) {
       assertThat(awaitCompleteInventory().getWorker()).isEqualTo(worker.id());
     }
   }

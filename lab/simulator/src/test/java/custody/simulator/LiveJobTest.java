@@ -26,6 +26,8 @@ import custody.api.SkipInstructionRequest;
 import custody.api.WorkerInfo;
 import custody.api.Write;
 import custody.client.worker.Instruction;
+import custody.client.worker.LiveJob;
+import custody.client.worker.Step;
 import custody.client.worker.StepContext;
 import custody.knownbug.KnownBug;
 import custody.lineage.InboxKey;
@@ -115,6 +117,34 @@ class LiveJobTest extends Script {
 
     assertThat(z1.operator.getJob(job).await().getGetJob().getProblem()).startsWith("step 2 ");
     z1.operator.retire(job).await();
+  }
+
+  @Test
+  void aLongSleepThatEndsEarlyDoesNotShowTheJobItsDeadline() {
+    z1.operator.retire(JOB).await();
+    var earlySteps = new ArrayList<Long>();
+    worker(z1)
+        .setLiveJob(
+            new LiveJob() {
+              @Override
+              public String kind() {
+                return ListeningJob.KIND;
+              }
+
+              @Override
+              public Step step(ByteString state, StepContext context) {
+                long nowMs = World.START_OF_TIME_MS + world.time.nowMs();
+                if (context.time().toEpochMilli() > nowMs + 1000) {
+                  earlySteps.add(context.number());
+                }
+                return new ListeningJob().step(state, context);
+              }
+            });
+    createLive(12 * MINUTE_MS);
+
+    within(13 * MINUTE_MS, () -> world.books.steps(LIVE) == 2);
+
+    assertThat(earlySteps).isEmpty();
   }
 
   @Test
