@@ -19,8 +19,11 @@ The zone that returns keeps its old states as copies, and the undo sends each jo
 ## Wrong guesses
 
 - A lack of room first gave the Abort the cause `REFUSED`, as a full heap always had. A drain does not try such a job again until the receiver's advert changes, so an undo left 6 of 24 jobs behind beside 2 MB of free disk. The simulator showed it.
+- A replica that was out of disk first stayed so until it had room. When one shared disk filled, the leader's word that a majority had room was a tick old, so two replicas stopped, and so did their site. `SmallDiskTest` showed it.
 
 ## What is left
 
-- A replica with less disk than the majority can still fill it, and exits.
 - Another program can fill a shared disk faster than any margin allows for.
+- Payments are not shared out among zones, so the ledger of one can still fill the sink. Archive it.
+
+Later fixes cover [states in Seals and Aborts](bugs/full-zone-logs-states-of-moves.md), [one small disk](bugs/small-replica-fills-its-disk.md), [the zones' shares of the sink](bugs/one-zone-uses-up-the-sinks-room.md) and [grown states in a dry run](bugs/dry-run-misses-grown-states.md).

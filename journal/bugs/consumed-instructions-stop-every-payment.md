@@ -12,4 +12,4 @@
 
 **Cost.** The same disk takes half as many waiting instructions.
 
-**What stays.** The sum is kept in memory, which needs no format. So a leader that has restarted does not count an inbox until its job changes, and may accept up to that much more. A stored sum would end that.
+**What the fix missed.** The sum was only in memory, so a restarted leader accepted as much again. From format 8 each inbox that is not empty has a row with its size (`WaitingBytes`), which costs a write as it fills and as it empties. `aRestartedSinkStillCountsTheInstructionsThatWait` failed before. An inbox that is unchanged since the sink was finalized has no row yet.

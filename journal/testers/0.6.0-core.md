@@ -78,3 +78,6 @@ All but the last two are by reading.
 - `drain undo` with no id sees only the last 20 drains that ended.
 - Seen in two runs: just after `rotate-tls`, a running Java client or `drain undo` fails at once with "not from an authority that the federation lists". It has yet to hear of the new authority. `Session.failAllIfRejected`, in `client`, could first ask another site. By reading, a call that may have acted fails as not a refusal, which is right.
 - Not tried: five replicas under faults, several shards, floods at the limits of rate, failed reads and syncs, and copies of rows during a drain of large states.
+
+**What came of the first four.** Zones now ask the sink for descriptions too, and the manual no longer says that replicas read their file again. The `stay` rule [is fixed](../bugs/stay-rule-is-refused-beside-32-drains.md).
+Newcomers still vote before they have keys, which by reading does no harm. `replica apply` passes through the same state on purpose. Only a newcomer that runs and has caught up gets a vote, and the old majority can still sign.

@@ -128,6 +128,12 @@ public enum Feature {
   /** A zone logs that it will retire a job that it has paused for that. */
   RETIRE_WISHES(8),
 
+  /** A shard stores the size of each inbox where a restart finds it. */
+  STORED_INBOX_SIZES(8),
+
+  /** A zone limits its unfinished drains, undos and evictions apart. */
+  DRAIN_LIMITS_APART(8),
+
   /** A zone honours senders, and tells its peers which. */
   SENDERS(7),
   /** A drain counts bytes, and can be undone. */

@@ -157,6 +157,11 @@ record ZoneStatus(
   }
 
   @Override
+  public int stateBytes(ZoneJob job) {
+    return term.pool().footprints().stateBytesOf(job);
+  }
+
+  @Override
   public void whenCertified(Consumer<Certificate> action) {
     term.certifier().whenCertified(action);
   }

@@ -223,11 +223,11 @@ public record Destinations(
    */
   public @Nullable String lackInReplicas(ZoneJob job, String to, long jobs, long stateBytes) {
     PeerRoom room = neighbours.get(to).room();
+    int bytes = term.pool().footprints().stateBytesOf(job);
     boolean fitsOnDisk =
         job.standby().equals(to)
-            ? ZoneRoom.diskBytesOf(jobs + 1, job.stateBytes()) <= room.replacementBytes()
-            : ZoneRoom.diskBytesOf(jobs + 1, stateBytes + job.stateBytes())
-                <= room.spareDiskBytes();
+            ? ZoneRoom.diskBytesOf(jobs + 1, bytes) <= room.replacementBytes()
+            : ZoneRoom.diskBytesOf(jobs + 1, stateBytes + bytes) <= room.spareDiskBytes();
     if (!fitsOnDisk) {
       return ZoneRoom.lackOfDisk(to);
     } else if (jobs < room.spareJobs()) {

@@ -378,13 +378,20 @@ public final class Moves {
     }
   }
 
-  /** R18: returns the commands that store these jobs' states, so that they need not replay. */
+  /**
+   * R18: returns the commands that store these jobs' states, so that they need not replay. Those
+   * that the disks have no room for do.
+   */
   private List<Command.Builder> takeUnstoredStates(List<HashedRecord> aborts) {
     var commands = new ArrayList<Command.Builder>();
+    long bytes = 0;
     for (HashedRecord abort : aborts) {
       Move move = decidedBy(abort);
       if (move != null && move.unstored != null) {
-        commands.add(Stops.storing(move.jobId, move.epoch, move.unstored.read()));
+        if (term.state().room().mayReplace(bytes + move.unstored.bytes())) {
+          bytes += move.unstored.bytes();
+          commands.add(Stops.storing(move.jobId, move.epoch, move.unstored.read()));
+        }
         move.releaseState();
         move.reclaiming = true;
       }

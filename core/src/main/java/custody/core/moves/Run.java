@@ -239,9 +239,22 @@ public final class Run {
     List<Move> stopped = moves.stream().filter(move -> !move.declined).toList();
     int first = 0;
     for (SealJobs command : commands) {
-      propose(command, stopped.subList(first, first + command.getJobsCount()), all, release);
+      List<Move> part = stopped.subList(first, first + command.getJobsCount());
+      boolean fits = term.state().room().mayReplace(command.getSerializedSize());
+      propose(fits ? command : withoutStates(command), part, all, release);
       first += command.getJobsCount();
     }
+  }
+
+  /** These jobs go with their stored states and replay, as when their worker does not answer. */
+  private static SealJobs withoutStates(SealJobs command) {
+    SealJobs.Builder bare = command.toBuilder();
+    for (int i = 0; i < command.getCheckpointsCount(); i++) {
+      if (!command.getCheckpoints(i).getState().isEmpty()) {
+        bare.setCheckpoints(i, Checkpoint.getDefaultInstance());
+      }
+    }
+    return bare.build();
   }
 
   private void propose(SealJobs command, List<Move> part, Moves all, Runnable release) {

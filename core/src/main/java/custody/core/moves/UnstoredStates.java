@@ -40,6 +40,10 @@ final class UnstoredStates {
       }
     }
 
+    int bytes() {
+      return bytes;
+    }
+
     /** Copies it back to the heap. */
     Checkpoint read() {
       var state = new byte[bytes];

@@ -9,6 +9,7 @@ import custody.api.Policy;
 import custody.api.TransferInfo;
 import custody.api.ZoneInfo;
 import custody.core.zone.Transfer;
+import custody.core.zone.ZoneJob;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -47,6 +48,9 @@ public interface LeaderView {
 
   /** The room that a held job takes now. */
   long footprint(String job);
+
+  /** About how large a held job's state is now. */
+  int stateBytes(ZoneJob job);
 
   /** Runs the action once every record written so far is certified. */
   void whenCertified(Consumer<Certificate> action);

@@ -61,7 +61,8 @@ public final class Previews {
     void add(Head job, ZoneJob held, String zone) {
       footprints.merge(roomFor(job, zone), leader.footprint(job.getJob()), Long::sum);
       jobs.merge(zone, 1L, Long::sum);
-      newStateBytes.merge(zone, held.standby().equals(zone) ? 0L : held.stateBytes(), Long::sum);
+      long replacedBytes = held.standby().equals(zone) ? held.stateBytes() : 0;
+      newStateBytes.merge(zone, leader.stateBytes(held) - replacedBytes, Long::sum);
     }
   }
 
@@ -107,7 +108,7 @@ public final class Previews {
           if (selector.test(job)) {
             int bytes =
                 state.format().has(Feature.DRAIN_UNDO)
-                    ? state.jobs().find(job.getJob()).stateBytes()
+                    ? leader.stateBytes(state.jobs().find(job.getJob()))
                     : 0;
             totals.setTotal(totals.getTotal() + 1).setTotalBytes(totals.getTotalBytes() + bytes);
           }
@@ -177,7 +178,7 @@ public final class Previews {
       ZoneJob held = state.jobs().find(job.getJob());
       planned.add(job, held, emptiest);
       if (!usesCopies || !held.isCopiedIn(emptiest)) {
-        preview.setStateBytes(preview.getStateBytes() + held.stateBytes());
+        preview.setStateBytes(preview.getStateBytes() + leader.stateBytes(held));
       }
       if (preview.getMovableJobsCount() < Limits.PAGE_ITEMS) {
         preview.addMovableJobs(job.getJob());

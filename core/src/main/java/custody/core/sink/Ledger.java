@@ -197,7 +197,7 @@ public class Ledger {
   public void save(LedgerJob job) {
     jobs.save(job, history.position() + 1);
     if (job.isLive()) {
-      inboxes.onChanged(job);
+      inboxes.onChanged(job, has(Feature.STORED_INBOX_SIZES));
     }
     changes++;
   }

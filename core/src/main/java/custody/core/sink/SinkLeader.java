@@ -126,7 +126,10 @@ public final class SinkLeader implements Leader {
     this.state = state;
     this.proposals = new Proposals<>(host, state::format);
     this.room =
-        new SinkRoom(state.shard().site(), new DiskRoom(host, proposals), state.ledger().inboxes());
+        new SinkRoom(
+            state.shard().site(),
+            new DiskRoom(host, proposals),
+            state.ledger().inboxes().waitingBytes());
     this.barriers = new Barriers(host);
     this.recoveringZones = new RecoveringZones(state, secret);
     this.reservationNews = new ReservationNews(state.ledger());
@@ -304,7 +307,7 @@ public final class SinkLeader implements Leader {
   /** R14: every call passes the gate here. */
   private void admit(Caller caller, Request marked, Answer answer) {
     Request request = marks.admit(caller, marked);
-    room.check(request);
+    room.admit(caller.site(), request);
     if (SinkRequests.passesShutGate(request)
         || (gate.mayDecide() && recovery.wants(caller, request))) {
       serve(caller, request, answer);
@@ -540,7 +543,7 @@ public final class SinkLeader implements Leader {
       reservationNews.tell(probe.getZone(), reply);
       reply.setInquiry(gate.onCall(probe));
       reply.setCountMs(calendar.countMs()).setNotedMs(metadata.note.getElapsedMs());
-      reply.setDisk(room.level());
+      reply.setDisk(room.levelFor(probe.getZone()));
     }
     return reply;
   }
@@ -613,7 +616,7 @@ public final class SinkLeader implements Leader {
           .setNoOffsiteLog(gate.hasResumed() && !offsiteChoice.expectsLog() ? noOffsiteLog() : "")
           .addAllDeclaredLost(writeOffs.describe())
           .addAllAwaitedZones(gate.awaitedZones())
-          .setDisk(room.level())
+          .setDisk(room.worstLevel())
           .setArchiveProblem(archive.problem());
       absences.describe(reply.getGetSinkBuilder());
       shipper.describe(calendar.reachedMs()).ifPresent(reply.getGetSinkBuilder()::setOffsite);

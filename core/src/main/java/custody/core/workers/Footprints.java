@@ -51,6 +51,14 @@ public final class Footprints {
     return bytes == null ? Footprint.of(job.stateBytes()) : bytes;
   }
 
+  /** The size of the state that a move would carry. If it has grown, this may be rounded up. */
+  public int stateBytesOf(ZoneJob job) {
+    long footprint = of(job);
+    return footprint > Footprint.of(job.stateBytes())
+        ? (int) footprint - Footprint.JOB_BYTES
+        : job.stateBytes();
+  }
+
   /** What it takes on a worker that starts it from its stored state. */
   public long toStart(ZoneJob job) {
     return toStart(job.stateBytes(), of(job));

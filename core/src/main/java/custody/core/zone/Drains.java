@@ -190,10 +190,18 @@ public final class Drains {
     return recentInfo().filter(drain -> !hasEnded(drain));
   }
 
-  void checkRoom() {
-    if (unfinished().count() >= MAX_UNFINISHED) {
+  /** Other zones start undos, and one eviction runs at a time, so each sort is counted apart. */
+  void checkRoom(DrainPlan plan, boolean countsSortsApart) {
+    Stream<DrainPlan> rivals = unfinished().map(DrainInfo::getPlan);
+    if (rivals.filter(it -> !countsSortsApart || areOfOneSort(it, plan)).count()
+        >= MAX_UNFINISHED) {
       throw Refused.notNow(MAX_UNFINISHED + " drains are unfinished; wait for one or cancel one");
     }
+  }
+
+  private static boolean areOfOneSort(DrainPlan one, DrainPlan other) {
+    return one.hasUndoes() == other.hasUndoes()
+        && Governance.isEviction(one.getId()) == Governance.isEviction(other.getId());
   }
 
   void start(DrainInfo.Builder drain, long horizon) {

@@ -65,7 +65,7 @@ public record Governance(ZoneState zone, long timeMs) {
     if (zone.drains().find(plan.getId()) != null) {
       return;
     }
-    zone.drains().checkRoom();
+    zone.drains().checkRoom(plan, zone.format().has(Feature.DRAIN_LIMITS_APART));
     zone.routing().destinations(plan);
     long total = Drains.takesEverything(plan) ? zone.jobs().countHeld() : asked.getTotal();
     long bytes =

@@ -30,6 +30,7 @@ import custody.core.log.CreateJob;
 import custody.core.log.Entry;
 import custody.core.zone.Changes;
 import custody.core.zone.Transfer;
+import custody.core.zone.ZoneJob;
 import custody.core.zone.ZoneState;
 import custody.lineage.HashedRecord;
 import custody.lineage.Labels;
@@ -275,6 +276,11 @@ class QueriesTest {
     @Override
     public String roomName(String zone, String kind) {
       return "";
+    }
+
+    @Override
+    public int stateBytes(ZoneJob job) {
+      return job.stateBytes();
     }
 
     @Override

@@ -15,6 +15,7 @@ import custody.client.worker.LiveJob;
 import custody.client.worker.Step;
 import custody.client.worker.StepContext;
 import custody.core.workers.WorkerPool;
+import custody.knownbug.KnownBug;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -140,6 +141,23 @@ final class DrainedKindsTest extends Script {
     assertThat(end.getDrain().getCanariesInDoubtList()).isEmpty();
     assertThat(z2.operator.getZone().await().getGetZone().getFailed()).isZero();
     replaceWorkerOfZ2();
+  }
+
+  @Test
+  @KnownBug(value = "live-kind-that-cannot-step-early-stalls-a-drain", failsWith = "jobs left")
+  void soAreThoseThatHaveSleptSinceTheyLastMoved() {
+    z1.operator.retire(JOB).await();
+    createLiveJobs(20);
+    seconds(5);
+    IntStream.range(0, 20).forEach(i -> z1.operator.move("live-" + i, "z3").await());
+    worker(z2).setLiveJob(new NeverEarly());
+
+    z3.operator.drain(DrainPlan.newBuilder().setId("all").addTo("z2")).await();
+    seconds(140);
+    GetDrainReply end = awaitEnd(z3, "all");
+    replaceWorkerOfZ2();
+
+    assertThat(end.getLeftJobsList()).as("jobs left").isEmpty();
   }
 
   /** Like a job that counts on an instruction before its deadline. */

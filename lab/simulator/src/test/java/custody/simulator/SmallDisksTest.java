@@ -10,6 +10,7 @@ import custody.api.GetDrainReply;
 import custody.api.MoveReply;
 import custody.api.OrderTakeoverRequest;
 import custody.api.PreviewDrainRequest;
+import custody.api.RecordType;
 import custody.api.Reply;
 import custody.api.Request;
 import custody.api.SendToJobRequest;
@@ -147,6 +148,44 @@ final class SmallDisksTest extends Script {
   }
 
   @Test
+  void aFullZoneLogsNoStateOfTheJobsThatADrainGetsBack() {
+    List<String> jobs = createPaying(20, STATE_BYTES, PayingJob.FOR_EVER);
+    skipCanariesTo(z2);
+    stopJobsFirstIn(z1);
+    network.cut("z1", "z2");
+    z1.operator.drain(drainOfBigJobs(z2)).await();
+    until(() -> z1.view().countUnsettledTo("z2") >= 6);
+
+    leaveRoomFor(0, z2);
+    network.heal();
+    until(() -> count(RecordType.RETURN) >= 6);
+
+    assertThat(z1.disk.leastFreeBytes()).isPositive();
+    jobs.forEach(this::awaitPayment);
+  }
+
+  @Test
+  void aFullZoneSealsJobsWithTheStatesThatItHasStored() {
+    List<String> jobs = createPaying(20, STATE_BYTES, PayingJob.FOR_EVER);
+
+    List<Call> moves = jobs.stream().map(job -> z1.operator.move(job, "z2")).toList();
+
+    assertThat(moves).allMatch(move -> move.outcome() == MoveReply.Outcome.DONE);
+    assertThat(z1.disk.leastFreeBytes()).isPositive();
+    jobs.forEach(this::awaitPayment);
+  }
+
+  @Test
+  void aDryRunCountsStatesThatHaveGrownSinceTheyWereStored() {
+    createPaying(20, PayingJob.SMALL, PayingJob.growingTo(STATE_BYTES));
+    assertThat(dryRun(drainOfBigJobs(z2)).getStateBytes()).isEqualTo(20L * STATE_BYTES);
+
+    leaveRoomFor(5, z2);
+    seconds(3);
+    assertThat(dryRun(drainOfBigJobs(z2)).getDestinationsMap().get("z2")).isBetween(4L, 5L);
+  }
+
+  @Test
   void aStandbyStoresTheCopiesThatFitSaysWhyNoMoreAndTakesThoseOver() {
     List<String> jobs = createAndAwait(z1, 30);
     leaveRoomFor(10, z2);
@@ -218,6 +257,33 @@ final class SmallDisksTest extends Script {
   }
 
   @Test
+  void aRestartedSinkStillCountsTheInstructionsThatWait() {
+    createPausedLive(z1, "till");
+    createPausedLive(z1, "other");
+    leaveRoomFor(24, sink);
+    while (!send(z1, "till").await().hasRefusal()) {}
+
+    sink.replaceLeader();
+    awaitPayment(JOB);
+
+    assertThat(send(z1, "other").await().getRefusal().getMessage()).contains("short of disk");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aZoneThatFloodsTheSinkLeavesRoomForTheOthers(boolean isPaused) {
+    createPausedLive(z1, "till");
+    createPausedLive(z2, "quiet");
+    z1.operator.live().setPaused("till", isPaused).await();
+    leaveRoomFor(24, sink);
+    while (!send(z1, "till").await().hasRefusal()) {}
+    seconds(2);
+
+    assertThat(send(z2, "quiet").await().getSendToJob().getAcceptedCount()).isOne();
+    assertThat(z2.operator.create("new", "eu").await().hasRefusal()).isFalse();
+  }
+
+  @Test
   void paymentsWaitRatherThanFillTheSinksLastDisk() {
     sink.disk.limit(MARGIN_BYTES, -MARGIN_BYTES / 2);
     seconds(1);
@@ -240,6 +306,19 @@ final class SmallDisksTest extends Script {
       calls.add(zone.operator.create("big-" + ++names, "big", HOUR_MS, 0, STATE_BYTES));
     }
     return calls;
+  }
+
+  /** Leaves z1 with no disk for checkpoints, and waits until each job has a newer state. */
+  private List<String> createPaying(int count, int stateBytes, int steps) {
+    List<String> jobs = IntStream.range(0, count).mapToObj(_ -> "big-" + ++names).toList();
+    jobs.stream()
+        .map(job -> z1.operator.create(job, "big", 4000, steps, stateBytes))
+        .toList()
+        .forEach(Call::await);
+    z1.disk.limit(MARGIN_BYTES, -MARGIN_BYTES / 2);
+    seconds(7);
+    assertThat(jobs).allMatch(job -> world.books.steps(job) > z1.view().storedStep(job));
+    return jobs;
   }
 
   private List<String> createAndAwait(SimulatedZone zone, int count) {

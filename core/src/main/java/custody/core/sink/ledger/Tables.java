@@ -84,6 +84,9 @@ public final class Tables {
   public static final char UNPROVEN_STEPS = 'G';
   public static final char CONFIRMED_EFFECTS = 'U';
 
+  // WaitingBytes
+  public static final char WAITING_INBOXES = 'b';
+
   // ZoneCheckpoints
   public static final char CHECKPOINTS = 'C';
   public static final char ROSTERS_AHEAD = 'K';

@@ -16,9 +16,7 @@ import custody.core.sink.delivery.BankAnswers;
 import custody.core.sink.ledger.LedgerJob;
 import custody.core.sink.ledger.Tables;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.NavigableSet;
 import java.util.TreeSet;
 import java.util.function.Predicate;
@@ -43,15 +41,12 @@ public final class Inboxes {
   private final Store store;
   private final BankAnswers answers;
   private final NavigableSet<String> woken = new TreeSet<>();
-
-  /** Of the jobs that have changed since this replica started. No entry is applied by it. */
-  private final Map<String, Long> waitingBytesByJob = new HashMap<>();
-
-  private long waitingBytes;
+  private final WaitingBytes waitingBytes;
 
   public Inboxes(Store store) {
     this.store = store;
     this.answers = new BankAnswers(store);
+    this.waitingBytes = new WaitingBytes(store);
     store.forEach(Key.of(WOKEN), LiveState.parser(), (key, _) -> woken.add(Key.name(key)));
   }
 
@@ -65,7 +60,7 @@ public final class Inboxes {
   }
 
   /** Call it whenever a live job changes. */
-  public void onChanged(LedgerJob job) {
+  public void onChanged(LedgerJob job, boolean storesSize) {
     String id = job.id();
     if (job.isWoken() && woken.add(id)) {
       store.put(Key.of(WOKEN, id), LiveState.newBuilder().setWakes(true).build());
@@ -75,13 +70,10 @@ public final class Inboxes {
     if (job.isRetired()) {
       answers.keepInboxOf(job);
     }
-    long bytes = job.isRetired() ? 0 : job.live().getInboxBytes();
-    Long before = bytes == 0 ? waitingBytesByJob.remove(id) : waitingBytesByJob.put(id, bytes);
-    waitingBytes += bytes - (before == null ? 0 : before);
+    waitingBytes.onChanged(job, storesSize);
   }
 
-  /** What steps have yet to store again, but for inboxes that are unchanged since its start. */
-  public long waitingBytes() {
+  public WaitingBytes waitingBytes() {
     return waitingBytes;
   }
 
