@@ -52,12 +52,25 @@ final class HolderCheck {
             .sorted()
             .gather(Gatherers.windowFixed(Limits.PAGE_ITEMS))
             .toList()) {
+      List<SinkJob> heads = inquiry.heads(jobs);
+      inquiry.leaveOutIfTakenOver(zonesBehindATakeover(heads, suspects));
       Inquiry.concurrently(
-              inquiry.heads(jobs),
-              job -> lookAgain(job, suspects.getOrDefault(job.getJob(), List.of())))
+              heads, job -> lookAgain(job, suspects.getOrDefault(job.getJob(), List.of())))
           .forEach(finding -> finding.ifPresent(findings::add));
     }
     return findings;
+  }
+
+  private static List<String> zonesBehindATakeover(
+      List<SinkJob> heads, Map<String, List<JobInfo>> claims) {
+    return heads.stream()
+        .flatMap(job ->
+            claims.getOrDefault(job.getJob(), List.of()).stream()
+                .filter(
+                    it -> it.getEpoch() < Succession.lastTakeoverEpoch(job.getHead().getEpoch())))
+        .map(JobInfo::getZone)
+        .distinct()
+        .toList();
   }
 
   private static boolean agree(Head head, List<JobInfo> claims) {

@@ -94,6 +94,22 @@ final class Inquiry {
     return info;
   }
 
+  /**
+   * A zone still claims the jobs that were taken from it while it is absent, and for a moment after
+   * it returns. Either may have begun since the shards were first asked.
+   */
+  void leaveOutIfTakenOver(List<String> claimants) {
+    if (claimants.stream().allMatch(unreachable::containsKey)) {
+      return;
+    }
+    var _ = concurrently(shards.sites(), this::describe);
+    for (String zone : claimants) {
+      if (describeZone(zone).getLettingGo()) {
+        unreachable.putIfAbsent(zone, zone + " has yet to let go of the jobs that were taken over");
+      }
+    }
+  }
+
   /** What the zone says of itself, which is asked once. It is empty if the zone is unreachable. */
   ZoneInfo infoOfZone(String zone) {
     return zoneInfos.getOrDefault(zone, ZoneInfo::getDefaultInstance).get();

@@ -17,6 +17,7 @@ import custody.api.JobInfo;
 import custody.api.RecordType;
 import custody.api.Refusal;
 import custody.api.Reply;
+import custody.api.SinkInfo;
 import custody.api.SinkJob;
 import custody.api.Site;
 import custody.api.ZoneInfo;
@@ -39,6 +40,8 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** A sink with scripted heads, and a zone that fails when it is asked for records. */
 class AuditorTest {
@@ -149,6 +152,41 @@ class AuditorTest {
             new Rosters(withoutZ01()),
             Duration.ofMinutes(1));
     return new HolderCheck(inquiry).run(new Census.Page(heads.getJobsList(), List.of(disputed)));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true, false, 0, true", "false, true, 0, false", "false, false, 1, true"})
+  void aZoneIsNotAccusedOfATakeoverThatItCannotKnowOf(
+      boolean absent, boolean lettingGo, int faults, boolean complete) {
+    var head = Head.newBuilder().setJob("a").setZone("z03").setType(RecordType.TAKEOVER);
+    head.setEpoch(Succession.nextTakeoverEpoch(1));
+    var job = SinkJob.newBuilder().setJob("a").setReservedBy("z01").setHead(head).build();
+    var held = JobInfo.newBuilder().setJob("a").setStatus(JobInfo.Status.RUNNING);
+    JobInfo stale = held.setZone("z01").setEpoch(1).build();
+    JobInfo taken = held.setZone("z03").setEpoch(head.getEpoch()).build();
+    var sink = SinkInfo.newBuilder();
+    Federation both = FEDERATION.toBuilder().addZones(Site.newBuilder().setName("z03")).build();
+    Auditor.Calls calls =
+        (site, request) -> {
+          var reply = Reply.newBuilder();
+          switch (request.getCallCase()) {
+            case GET_SINK -> reply.setGetSink(sink);
+            case GET_ZONE -> reply.getGetZoneBuilder().setLettingGo(lettingGo);
+            case GET_JOB -> reply.setGetJob(site.equals("z01") ? stale : taken);
+            default -> reply.getGetHeadsBuilder().addJobs(job);
+          }
+          return completedFuture(reply.build());
+        };
+    var inquiry = new Inquiry(calls, both, new Rosters(both), Duration.ofMinutes(1));
+    assertThat(inquiry.infoOf("sink").getAbsencesList()).isEmpty();
+    if (absent) {
+      sink.addAbsencesBuilder().setZone("z01");
+    }
+
+    var page = new Census.Page(List.of(job), List.of(stale, taken));
+
+    assertThat(new HolderCheck(inquiry).run(page)).hasSize(faults);
+    assertThat(inquiry.isComplete()).isEqualTo(complete);
   }
 
   /** z01 wrote one more record on the true branch, and none of its own can be had. */
