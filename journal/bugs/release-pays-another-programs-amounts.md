@@ -12,4 +12,17 @@
 
 **Cost.** A step of such code must be settled by hand if its worker is gone.
 
-**What is left.** A worker with no fingerprint that ran beside an accepted jar, and is gone, leaves no trace.
+## Builds that it could not see
+
+A second reader (a model) found these by reading.
+
+| Gap | Fix | Test |
+| --- | --- | --- |
+| A zone that is written off, or missing from the federation file, was not asked | The request names the zones that were asked, and the sink refuses unless they include every zone of the recovery | `DeliveryTest.andOnlyIfEveryZone…` |
+| A worker with no fingerprint that had gone, or a dropped version, left no trace | A zone keeps both in `PastBuilds` | `WorkforceTest`, `SoleBuildsTest` |
+| A zone that was restored may have forgotten a build, and one that is not finalized keeps no trace | Neither proves any kind | `SoleBuildsTest` |
+| Another build's replay that paid nothing closed the step | Without its worker's hash the step stays open, and `release` needs the same proof | `DeliveryTest.norDoesAReplayThatPaysNothing…` |
+
+The same jars in a finalized zone and in one that is not would have counted as two builds. That no longer matters, since the second proves nothing.
+
+**Cost.** More steps must be settled by hand. The Node example reports no hashes, so its steps always need the second kind of proof.

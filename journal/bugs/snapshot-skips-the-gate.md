@@ -11,4 +11,6 @@ Only asking every zone before each payment would tell the two apart, and jobs mu
 
 **Turned down.** Taking a jump of most wall clocks for a cold start. It helps only once the clocks are set, which may be minutes later. And with one zone down, every jump or suspension would then stop all payments.
 
-**Test.** `SnapshotTest`, which is expected to fail.
+**What is fixed.** [A reader that keeps its mark](reader-gets-a-step-twice.md) gets no step twice, and halts the shard.
+
+**Test.** `SnapshotTest.itPaysNoStepAgain`, which is expected to fail.

@@ -43,6 +43,7 @@ These keep their assertions, unless the row says otherwise.
 | `FingerprintsTest` | A folder that a manifest names is part of the build. `JobLoaderTest` has the refusal | Such a folder is hashed and served |
 | `AuditIT`, `ExportIT`, `OffsiteLogIT` | A retired job has one more record and epoch. While the storage is away it is paused, and not retired | A retirement begins with a pause |
 | `UnshippedFactsTest.aPauseAndARetirement…` | The storage fails once the zone has written the Retire | The same |
+| `RecoveryIT` | It expects a refusal of the log's old copy, and then gives `--lost-end` | A recovery checks the log's end against the zones |
 | `RollingUpgradeIT` | It starts from 0.5.0 | That is the last release. Older data opens by a stop, which the tests of released data cover |
 | The simulator's scripts | They create with `no_wait_for_copy`. Seeds use the default | A create waits for its copy |
 | `UnknownAnswersTest.aListFromASinkThatIsTooOldFails`, `ShardedSinkTest.aShardThatCannotCount…`, `CustodyClientTest.aLeaderOfTheLastRelease…`, `ZoneReportsTest.aLeaderOf041…` | They are gone. `ProtocolTest.noStreamRunsToALeaderBefore050` replaces them | No call reaches such a release |

@@ -69,6 +69,7 @@ public final class CustodyClient implements AutoCloseable {
   private final Mover mover = new Mover(this, locator);
   private final Holders holders = new Holders(this);
   private final SiteNews news = new SiteNews(this, sessions);
+  private final ReaderMarks readerMarks;
   private final Changes ownersChanges = Changes.current();
   private volatile @Nullable Thread watch;
   private @Nullable Thread newsWatch;
@@ -96,6 +97,7 @@ public final class CustodyClient implements AutoCloseable {
     this.credentials = List.copyOf(credentials);
     this.routes = routes;
     this.timeout = timeout;
+    this.readerMarks = new ReaderMarks(directory);
   }
 
   /**
@@ -130,6 +132,14 @@ public final class CustodyClient implements AutoCloseable {
 
   public Duration timeout() {
     return timeout;
+  }
+
+  /**
+   * A client shows each shard a mark of the payments that it has got, so that a restored shard
+   * gives it no step twice. Call this before it reads any, to keep those marks across restarts too.
+   */
+  public void keepMarksIn(Path existingFolder) {
+    readerMarks.keepIn(existingFolder);
   }
 
   /** Connects ahead of the first call. Completes, with no deadline, when a leader has accepted. */
@@ -177,7 +187,10 @@ public final class CustodyClient implements AutoCloseable {
     return Operation.send(
         request,
         ownersChanges,
-        () -> attempt(() -> session(site).submit(request, timeout, waitOutOverload)));
+        () ->
+            attempt(() ->
+                readerMarks.send(
+                    site, request, it -> session(site).submit(it, timeout, waitOutOverload))));
   }
 
   /** Ends the upgrade of a zone or of one shard. It needs that site's own operator. */

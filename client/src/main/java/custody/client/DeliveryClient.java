@@ -71,7 +71,7 @@ public final class DeliveryClient {
         ResolveInDoubtRequest.newBuilder().addAllSteps(steps).setRelease(release).setReason(reason);
     return CustodyClient.inBackground(() -> {
       if (release) {
-        request.addAllKindsWithOneBuild(SoleBuilds.find(client));
+        SoleBuilds.addTo(request, client);
       }
       return CustodyClient.await(
           call(

@@ -13,6 +13,8 @@ import custody.cli.Text;
 import custody.cli.output.Listing;
 import custody.client.CustodyClient;
 import custody.client.SinkClient;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -41,6 +43,7 @@ public final class PaymentsCommand implements Runnable {
   @Override
   public void run() {
     try (CustodyClient client = connection.open()) {
+      keepMarks(client);
       listing.print(
           "job step epoch zone time payer payee amount currency reference id",
           "No payments.",
@@ -50,6 +53,17 @@ public final class PaymentsCommand implements Runnable {
       System.err.printf(
           "custody: this list leaves out %s in doubt. See `custody ledger in-doubt`.%n",
           Text.count(stepsInDoubt, "step"));
+    }
+  }
+
+  private void keepMarks(CustodyClient client) {
+    Path folder = connection.home().federationFile().resolveSibling(".marks");
+    if ((folder.toFile().mkdir() || Files.isDirectory(folder)) && Files.isWritable(folder)) {
+      client.keepMarksIn(folder);
+    } else {
+      System.err.printf(
+          "custody: cannot write %s, so this cannot tell a restored sink from the one that it listed before.%n",
+          folder);
     }
   }
 

@@ -48,11 +48,15 @@ final class CheckBackupCommand implements Runnable {
       throw Failure.badInput("%s is not a directory", scratch);
     }
     try (CustodyClient client = connection.open()) {
-      Sites.each(client.directory().shards().sites(), shard -> check(client.sink().shard(shard)));
+      Sites.each(
+          client.directory().shards().sites(),
+          shard ->
+              check(
+                  client.sink().shard(shard), Sites.site(client.directory(), shard).getRootKey()));
     }
   }
 
-  private void check(ShardClient shard) {
+  private void check(ShardClient shard, String rootKey) {
     Storage storage = OffsiteLocation.parse(location).storage(shard.name());
     BackupCheck check;
     try (var progress = new ProgressBar("Rebuilding " + shard.name(), 0)) {
@@ -62,6 +66,7 @@ final class CheckBackupCommand implements Runnable {
           BackupCheck.run(
               storage,
               shard.name(),
+              rootKey,
               log.getBackup(),
               log.getBackupTimeMs(),
               Files.createTempDirectory(scratch, "custody-rows"),

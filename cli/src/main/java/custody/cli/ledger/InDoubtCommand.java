@@ -47,7 +47,7 @@ final class InDoubtCommand implements Runnable {
   private void add(Payment step, Listing.Rows rows) {
     Resolution resolution = step.getResolution();
     boolean isKnown = !step.getStateHash().isEmpty();
-    boolean paysNothing = isKnown && step.getEffectsCount() == 0;
+    boolean paysNothing = isKnown && step.getEffectsCount() == 0 && !step.getUnproven();
     boolean isOpen =
         step.hasResolution() ? resolution.getOutcome() == Outcome.RELEASED : !paysNothing;
     if (!isOpen && !all) {

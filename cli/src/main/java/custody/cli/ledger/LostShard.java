@@ -51,6 +51,19 @@ record LostShard(CustodyClient client, String shard) {
     }
   }
 
+  /** Refuses an old copy of the log, or a log that the shard had given up for another. */
+  void requireNothingShippedAfter(long position) {
+    int index = client.directory().shards().sites().indexOf(shard);
+    for (ZoneInfo zone : askZones(name -> client.zone(name).info())) {
+      if (index < zone.getShippedPositionsCount() && zone.getShippedPositions(index) > position) {
+        throw Failure.badInput(
+            "%s has heard that %s shipped more than this log has, so nothing was changed. Give the log that it used last. If no"
+                + " whole copy of that is left, see \"The log has lost its end too\" in docs/disasters.md",
+            zone.getSite().getName(), shard);
+      }
+    }
+  }
+
   private Failure running(String finding) {
     return Failure.badInput(
         "%s, so nothing was changed. To follow a recovery that has begun, run `custody ledger recover %s`."

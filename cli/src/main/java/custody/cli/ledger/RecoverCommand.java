@@ -68,6 +68,11 @@ final class RecoverCommand implements Runnable {
           "Take the payments that the log has lost from the database. Read the manual first.")
   boolean importsDatabase;
 
+  @Option(
+      names = "--lost-end",
+      description = "The log has lost its end, and there is no database. Read the manual first.")
+  boolean hasLostItsEnd;
+
   @Mixin ConnectionOptions connection = new ConnectionOptions();
   @Mixin Output output = new Output();
 
@@ -101,7 +106,7 @@ final class RecoverCommand implements Runnable {
         explain(recovery, site, keys);
         return;
       }
-      int firstNumber = check(keys, site);
+      int firstNumber = check(keys, site, claim);
       System.err.println(
           "Reading every file that the recovery needs. Nothing is claimed until they prove whole.");
       makeReplicas(
@@ -113,8 +118,10 @@ final class RecoverCommand implements Runnable {
     }
   }
 
-  /** Checks all but the log, since a claim cannot be undone. Returns the first new number. */
-  private int check(Path keys, Site site) {
+  /**
+   * Checks all but the log's files, since a claim cannot be undone. Returns the first new number.
+   */
+  private int check(Path keys, Site site, LogClaim claim) throws IOException {
     var _ = SiteKeys.planNewReplicas(keys, addresses);
     var directory = new Directory(FederationFile.read(connection.home().federationFile()));
     var _ = directory.learnIfSigned(site);
@@ -123,6 +130,9 @@ final class RecoverCommand implements Runnable {
       var lost = new LostShard(client, shard);
       newest = lost.description();
       lost.requireNoSignOfLife();
+      if (!importsDatabase && !hasLostItsEnd) {
+        lost.requireNothingShippedAfter(claim.end());
+      }
     }
     if (!accepted) {
       throw Failure.badInput(
@@ -133,6 +143,7 @@ final class RecoverCommand implements Runnable {
     boolean isOld = Descriptions.supersedes(newest, site);
     Federations.checkCurrent(connection.home().federationFile(), isOld ? newest : site);
     if (isOld) {
+      claim.check(site.getRootKey());
       FederationFile.writeSite(keys.resolve(SiteKeys.SITE), newest);
       System.err.printf(
           "%s had version %d of the description, and now has version %d, as the other sites do.%n",

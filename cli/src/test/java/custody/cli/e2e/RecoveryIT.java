@@ -200,7 +200,13 @@ class RecoveryIT {
             .endsWith(read.getLast().getJob() + " " + read.getLast().getStep()));
     killReplicas();
     offsite = copy;
-    beginRecovery();
+    eventually(() ->
+        cluster
+            .run("ledger", "recover", "sink", "a:1", "b:1", "c:1", "--from", copy)
+            .exits(2)
+            .says("shipped more than this log has"));
+    cluster.ok(manual("ledger recover sink --lost-end"));
+    startNewReplicas();
     cluster.run(manual("ledger recover sink\n")).exits(1).says("has halted", "the database");
 
     killReplicas();

@@ -108,6 +108,29 @@ class RestoredSinkIT {
     }
   }
 
+  @Test
+  void aCommandThatListedLostStepsIsTheirLastWitness() throws IOException {
+    try (Cluster cluster = Cluster.up("--zones=1", "--set=offsite=none");
+        CustodyClient client = cluster.client();
+        LocalCluster processes = cluster.processes()) {
+      await(client.create("z01", "job", SettlementJob.KIND, Map.of(), STATE));
+      List<Node> replicas = processes.nodes().stream().filter(Node::isReplica).toList();
+      replicas.forEach(processes::saveDisk);
+      long saved = await(client.sink().info()).getPayments();
+      eventually(() -> assertThat(await(client.sink().info()).getPayments()).isGreaterThan(saved));
+      cluster.ok("payments");
+      long listed = await(client.sink().info()).getPayments();
+      processes.stopAll();
+      replicas.forEach(processes::restoreDisk);
+      processes.startAll();
+      eventually(() -> assertThat(await(client.sink().info()).getPayments()).isGreaterThan(listed));
+
+      Result again = cluster.run("payments", "--csv").exits(3).says("has halted", "the reader");
+
+      assertThat(again.out()).doesNotContain("z01");
+    }
+  }
+
   /** The database has the steps that the backup lacks. */
   @Test
   @Tag("postgresql")

@@ -232,6 +232,7 @@ record ZoneStatus(
         state.drains().recent().stream().map(drain -> withProgress(drain.getInfo())).toList();
     info.addAllDrains(state.transfers().describe(drains));
     sink().all().forEach(link -> info.addSinkMarks(state.sinkMarks().of(link.shard())));
+    sink().all().forEach(link -> info.addShippedPositions(link.shippedPosition()));
     return info;
   }
 

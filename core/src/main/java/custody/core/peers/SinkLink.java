@@ -260,8 +260,12 @@ public final class SinkLink {
    */
   public boolean hasShipped(long position) {
     return !mayKeepLog()
-        || (position > Marks.position(recoveries(), 0)
-            && position <= Marks.position(shipped.getRecovery(), shipped.getShipped()));
+        || (position > Marks.position(recoveries(), 0) && position <= shippedPosition());
+  }
+
+  /** How far the shard last said that it had shipped, as a mark's position. */
+  public long shippedPosition() {
+    return Marks.position(shipped.getRecovery(), shipped.getShipped());
   }
 
   public Liveness liveness() {

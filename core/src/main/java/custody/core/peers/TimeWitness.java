@@ -19,6 +19,7 @@ final class TimeWitness {
   private long countMs;
   private long notedMs;
   private long heardMs;
+  private long leastTookMs = SLOWEST_REPLY_MS;
   private @Nullable ClockAdjustments whenHeard;
 
   TimeWitness(Host host) {
@@ -32,12 +33,14 @@ final class TimeWitness {
       notedMs = reply.getNotedMs();
       whenHeard = host.clockAdjustments();
       heardMs = host.monotonicMs();
+      leastTookMs = Math.min(leastTookMs, tookMs);
     }
   }
 
   void tell(AdvanceRequest.Builder probe) {
     probe.setWallMs(host.wallMs());
     probe.setCountMs(countMs == 0 ? 0 : countedOnMs()).setNotedMs(notedMs);
+    probe.setRoundTripMs(countMs == 0 ? 0 : (int) leastTookMs);
   }
 
   private long countedOnMs() {

@@ -512,7 +512,7 @@ public final class SinkLeader implements Leader {
           if (applied.hasSetSite() && !gate.isOpen()) {
             // A shut shard may need a description to hear its zones, but may be running on a
             // backup.
-            answer.send(gate.refusal().reply());
+            answer.send(Refused.inDoubt(gate.refusal().reason()).reply());
           } else {
             answer.send(dated(applied));
           }

@@ -275,6 +275,7 @@ public final class Workers {
   public void describe(ZoneInfo.Builder zone) {
     int quarantined = scheduler.countQuarantined();
     zone.setFailed(quarantined).addAllCode(state.workers().code().all());
+    zone.addAllPastCode(state.workers().pastBuilds().all());
     for (WorkerInfo logged : state.workers().all()) {
       WorkerLink worker = pool.get(logged.getId());
       WorkerInfo info =

@@ -111,6 +111,9 @@ final class Keys {
 
   static final char QUARANTINED = 'Q';
 
+  /** By kind, version and fingerprint: Code. */
+  static final char PAST_BUILDS = 'P';
+
   /** By job: RetireWish. */
   static final char RETIRE_WISHES = 'R';
 

@@ -3,6 +3,7 @@ package custody.core.zone;
 import com.google.common.collect.HashBasedTable;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Table;
+import custody.api.Code;
 import custody.api.SetCodeRequest;
 import custody.api.Versions;
 import custody.api.WorkerInfo;
@@ -86,6 +87,10 @@ public final class Workforce {
   void join(WorkerInfo worker, Format format) {
     if (format.has(Feature.PINNED_BUILDS)) {
       code.pin(worker, get(worker.getId()).getCodeList());
+      worker.getKindsList().stream()
+          .flatMap(kind -> Versions.ofKind(kind, worker.getCodeList()).stream())
+          .filter(build -> build.getFingerprint().isEmpty())
+          .forEach(pastBuilds()::add);
     } else {
       code.addNewKinds(worker.getCodeList());
     }
@@ -102,11 +107,21 @@ public final class Workforce {
     return code;
   }
 
+  public PastBuilds pastBuilds() {
+    return new PastBuilds(store);
+  }
+
   void setCode(SetCodeRequest change, Format format) {
     String kind = change.getCode().getKind();
     int version = change.getCode().getVersion();
     if (change.getDrop()) {
+      List<Code> before = code.all();
       code.drop(kind, version);
+      if (format.has(Feature.PINNED_BUILDS)) {
+        before.stream()
+            .filter(it -> it.getKind().equals(kind) && it.getVersion() == version)
+            .forEach(pastBuilds()::add);
+      }
     } else {
       having(kind).forEach(worker -> requireHas(get(worker), kind, version));
       if (format.has(Feature.PINNED_BUILDS)) {

@@ -2,6 +2,9 @@ package custody.core.zone;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import custody.api.Code;
+import custody.api.SetCodeRequest;
+import custody.api.WorkerInfo;
 import custody.core.Committed;
 import custody.core.Format;
 import custody.core.MemoryStore;
@@ -35,6 +38,27 @@ final class WorkforceTest {
 
     IntStream.range(0, 1500).forEach(i -> quarantine("j" + i, ""));
     assertThat(afterARestart()).isEmpty();
+  }
+
+  @Test
+  void aZoneRemembersDroppedBuildsAndWorkersThatHadNoFingerprint() {
+    Code first = Code.newBuilder().setKind("loan").setVersion(1).setFingerprint("a").build();
+    Code second = first.toBuilder().setVersion(2).setFingerprint("b").build();
+    var worker = WorkerInfo.newBuilder().addKinds("loan");
+    apply(Command.newBuilder().setUseFormat(8));
+    apply(
+        Command.newBuilder()
+            .setJoinWorker(worker.clone().setId("jar").addCode(first).addCode(second)));
+    assertThat(state.workers().pastBuilds().all()).isEmpty();
+
+    apply(Command.newBuilder().setJoinWorker(worker.setId("program")));
+    apply(Command.newBuilder().setDropWorker("program"));
+    apply(Command.newBuilder().setSetCode(SetCodeRequest.newBuilder().setCode(second)));
+    apply(
+        Command.newBuilder().setSetCode(SetCodeRequest.newBuilder().setCode(first).setDrop(true)));
+
+    assertThat(state.workers().pastBuilds().all())
+        .containsExactly(first.toBuilder().clearFingerprint().build(), first);
   }
 
   private Map<String, String> afterARestart() {

@@ -2,6 +2,7 @@ package custody.simulator;
 
 import custody.api.Caller;
 import custody.api.ListPaymentsRequest;
+import custody.api.Mark;
 import custody.api.Payment;
 import custody.api.Reply;
 import custody.api.Request;
@@ -19,6 +20,7 @@ final class LedgerReader {
   private final SimulatedSink shard;
   private final Set<String> steps = new HashSet<>();
   private long last;
+  private Mark mark = Mark.getDefaultInstance();
 
   LedgerReader(World world, SimulatedSink shard) {
     this.world = world;
@@ -51,7 +53,7 @@ final class LedgerReader {
   private void ask() {
     long after = last;
     long paidBefore = paid();
-    var list = ListPaymentsRequest.newBuilder().setAfter(after).setLimit(PAGE);
+    var list = ListPaymentsRequest.newBuilder().setAfter(after).setLimit(PAGE).setMark(mark);
     shard.call(
         Call.CLIENT,
         new Caller(shard.name, Caller.Role.AUDITOR, "reader"),
@@ -64,6 +66,9 @@ final class LedgerReader {
         reply.getRefusal().getMessage().contains("not in the off-site log"), Rarity.LIST_BEHIND);
     if (!reply.hasListPayments() || after != last) {
       return;
+    }
+    if (reply.getListPayments().getMark().getPosition() > mark.getPosition()) {
+      mark = reply.getListPayments().getMark();
     }
     for (Payment payment : reply.getListPayments().getPaymentsList()) {
       Promise.LEDGER_ONLY_GROWS.require(

@@ -12,6 +12,8 @@ import custody.api.DismissAnswersRequest;
 import custody.api.Effect;
 import custody.api.ListAnswersRequest;
 import custody.api.ListDelayedRequest;
+import custody.api.ListPaymentsRequest;
+import custody.api.Mark;
 import custody.api.Payment;
 import custody.api.PaymentIds;
 import custody.api.RecordType;
@@ -29,6 +31,7 @@ import custody.client.worker.Step;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
+import java.util.function.LongFunction;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
@@ -307,6 +310,84 @@ final class DeliveryTest extends Script {
     assertThat(refusal(resolve(step, true))).isEmpty();
   }
 
+  @Test
+  void andOnlyIfEveryZoneThatCouldHavePaidItWasAsked() {
+    loseStepsThatNoWorkerReports(_ -> new PayingJob());
+    Payment step = recovery.inDoubt().getFirst();
+
+    var withoutZ3 =
+        ResolveInDoubtRequest.newBuilder()
+            .setRelease(true)
+            .addKindsWithOneBuild(PayingJob.KIND)
+            .addAllZonesAsked(List.of("z1", "z2"));
+    assertThat(refusal(resolve(step, withoutZ3))).contains("z3");
+  }
+
+  @Test
+  void norDoesAReplayThatPaysNothingCloseItWithoutThatProof() {
+    loseStepsThatNoWorkerReports(NoFees::new);
+    Payment step = recovery.inDoubt().getFirst();
+    long open = info().getOpenInDoubt();
+    assertThat(step.getUnproven()).isTrue();
+
+    var unchecked = ResolveInDoubtRequest.newBuilder().setRelease(true);
+    assertThat(refusal(resolve(step, unchecked))).contains("another build");
+    assertThat(refusal(resolve(step, true))).isEmpty();
+
+    assertThat(info().getOpenInDoubt()).isEqualTo(open - 1);
+    assertThat(info().getReleasedInDoubt()).isZero();
+  }
+
+  /** Another build, in which one step pays nothing. */
+  private record NoFees(long changedStep) implements Job {
+    @Override
+    public String kind() {
+      return PayingJob.KIND;
+    }
+
+    @Override
+    public Step step(ByteString state, long number) {
+      var right = (Step.Continue) PayingJob.next(state, number);
+      return number == changedStep
+          ? new Step.Continue(List.of(), right.state(), right.delay())
+          : right;
+    }
+  }
+
+  private void loseStepsThatNoWorkerReports(LongFunction<Job> replayerOfFirst) {
+    begin();
+    offsite.fail(100);
+    seconds(3);
+    moveAndWait(z1, z3);
+    List.of(z1, z3).forEach(zone -> worker(zone).kill());
+    recovery.run();
+    offsite.heal();
+    until(() -> !info().getRecovery().getUnderWay());
+    Job replayer = replayerOfFirst.apply(recovery.inDoubt().getFirst().getStep());
+    z3.addWorker();
+    worker(z3).setJob(replayer);
+    until(() -> !recovery.inDoubt().getFirst().getStateHash().isEmpty());
+  }
+
+  @Test
+  void aReaderIsToldThatARecoveryHasLostPaymentsWhichItGot() {
+    begin();
+    Runnable putBack = offsite.snapshot();
+    seconds(3);
+    Mark late = list(Mark.getDefaultInstance()).getListPayments().getMark();
+
+    recoverFromOldLog(putBack);
+
+    assertThat(list(late).getRefusal().getMessage()).contains("lost its end");
+    assertThat(sink.hasHalted()).isFalse();
+    z2.operator.retire(LIVE).await();
+  }
+
+  private Reply list(Mark mark) {
+    var list = ListPaymentsRequest.newBuilder().setMark(mark);
+    return call(Request.newBuilder().setListPayments(list)).await();
+  }
+
   private void recoverFromOldLog(Runnable putBack) {
     putBack.run();
     offsite.claim(/* importsDatabase= */ false);
@@ -503,7 +584,8 @@ final class DeliveryTest extends Script {
         step,
         ResolveInDoubtRequest.newBuilder()
             .setRelease(release)
-            .addKindsWithOneBuild(PayingJob.KIND));
+            .addKindsWithOneBuild(PayingJob.KIND)
+            .addAllZonesAsked(List.of("z1", "z2", "z3")));
   }
 
   private Call resolve(Payment step, ResolveInDoubtRequest.Builder how) {

@@ -32,13 +32,14 @@ public record BackupCheck(String shard, long fromBackup, long toBackup, long row
   public static BackupCheck run(
       Storage storage,
       String shard,
+      String rootKey,
       long number,
       long timeMs,
       Path scratch,
       BiConsumer<Long, Long> progress)
       throws IOException {
     BackupCheck compared = compare(storage, shard, number, timeMs, scratch, progress);
-    new LogClaim(storage, shard, Thread::startVirtualThread).check();
+    new LogClaim(storage, shard, Thread::startVirtualThread).check(rootKey);
     return compared;
   }
 

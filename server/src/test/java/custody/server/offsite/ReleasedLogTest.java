@@ -79,8 +79,8 @@ final class ReleasedLogTest {
     long timeMs = requireNonNull(new BackupFiles(storage).newest()).manifest().getTimeMs();
 
     assertThatIOException()
-        .isThrownBy(
-            () -> BackupCheck.run(storage, "sink", 2, timeMs, home.resolve("rows"), (_, _) -> {}))
+        .isThrownBy(() ->
+            BackupCheck.run(storage, "sink", "", 2, timeMs, home.resolve("rows"), (_, _) -> {}))
         .withMessageContaining("custody finalize");
   }
 

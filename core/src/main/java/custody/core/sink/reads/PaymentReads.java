@@ -95,7 +95,7 @@ public final class PaymentReads {
       ListPaymentsRequest request = read.request().getListPayments();
       switch (read.reach()) {
         case ALL_ONCE_SHIPPED -> answer(read, page(request), answer);
-        case SHIPPED -> answer.send(Reply.newBuilder().setListPayments(shippedPage(request)));
+        case SHIPPED -> answer.send(marked(shippedPage(request)));
         case ALL_AT_ONCE -> answer.send(Reply.newBuilder().setListPayments(page(request)));
       }
     } catch (SliceOver _) {
@@ -163,7 +163,15 @@ public final class PaymentReads {
       page.setNext(Listings.cursorOf(shipped.getLast(), request));
     }
     page.clearPayments().addAllPayments(shipped).setLastSequence(ledger.payments().last());
-    answer.send(Reply.newBuilder().setListPayments(page));
+    answer.send(marked(page));
+  }
+
+  /** R14. A restored shard's mark must not displace the one that exposes it. */
+  private Reply.Builder marked(ListPaymentsReply.Builder page) {
+    if (page.getPaymentsCount() > 0 && gate.isOpen() && ledger.history().hasBegun()) {
+      page.setMark(shipper.mark());
+    }
+    return Reply.newBuilder().setListPayments(page);
   }
 
   private void awaitLog(Read read, Answer answer) {

@@ -94,9 +94,17 @@ public final class LogClaim {
         .orElse(null);
   }
 
-  /** Fails if a rebuild would need a missing or damaged file. It changes nothing. */
-  public void check() throws IOException {
-    var _ = usableBackup();
+  /**
+   * Fails if a rebuild would need a missing or damaged file, or the log is of a shard with another
+   * root key. It changes nothing.
+   */
+  public void check(String rootKey) throws IOException {
+    requireOwnedBy(rootKey, usableBackup());
+  }
+
+  /** Where the log ends, as a mark's position. */
+  public long end() {
+    return last.getMark().getPosition();
   }
 
   /**

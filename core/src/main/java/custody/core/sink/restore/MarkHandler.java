@@ -2,6 +2,7 @@ package custody.core.sink.restore;
 
 import com.google.protobuf.ByteString;
 import custody.api.Caller;
+import custody.api.ListPaymentsRequest;
 import custody.api.Losses;
 import custody.api.Mark;
 import custody.api.Reply;
@@ -70,7 +71,31 @@ public final class MarkHandler {
     if (judging && holdsMarks(caller)) {
       throw Refused.unavailable(JUDGING);
     }
+    if (history.halted().isEmpty()) {
+      checkReader(caller, request.getListPayments());
+    }
     return request.hasMark() ? request.toBuilder().clearMark().build() : request;
+  }
+
+  /**
+   * A reader gets only what is shipped, so even a recovery must not have lost its mark. Delivery
+   * goes on after one that has, since it goes back by itself and posts the same ids (D1).
+   */
+  private void checkReader(Caller caller, ListPaymentsRequest list) {
+    Mark mark = list.getMark();
+    if (mark.getPosition() == 0 || list.getAllowIncomplete()) {
+      return;
+    }
+    boolean hasIt =
+        history.predatesRecovery(mark)
+            ? history.contains(mark)
+            : isInHistory("the reader " + caller, mark);
+    if (!hasIt && list.getDeliveryTurn() == 0) {
+      throw Refused.dataLoss(
+          "the sink lacks payments that it gave this reader, so it could give their steps again. It"
+              + " was founded anew, or recovered from a log that had lost its end. See \"Readers\" in"
+              + " docs/restored-sink.md");
+    }
   }
 
   /** As {@link #isInHistory}, for a zone or a worker. A recovery asks those what it has lost. */

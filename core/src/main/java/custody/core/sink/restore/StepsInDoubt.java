@@ -11,6 +11,7 @@ import custody.api.ListInDoubtRequest;
 import custody.api.Payment;
 import custody.api.PaymentIds;
 import custody.api.RecordType;
+import custody.api.RecoveringZone;
 import custody.api.RecoveryInfo;
 import custody.api.ReportStepsReply;
 import custody.api.ReportStepsRequest;
@@ -18,8 +19,10 @@ import custody.api.ReserveRequest;
 import custody.api.Resolution;
 import custody.api.Resolution.Outcome;
 import custody.api.ResolveInDoubtRequest;
+import custody.api.Shards;
 import custody.api.SinkInfo;
 import custody.api.SinkJob;
+import custody.api.Site;
 import custody.api.StepOfJob;
 import custody.api.Versions;
 import custody.api.Write;
@@ -369,13 +372,18 @@ public final class StepsInDoubt {
     if (doubted == null || !doubted.getStateHash().isEmpty() || !Steps.isHashed(write)) {
       return;
     }
-    if (confirmed.judge(write.getJob(), write.getStep(), write.getEffectsList()) == Verdict.OTHER) {
+    Verdict verdict = confirmed.judge(write.getJob(), write.getStep(), write.getEffectsList());
+    if (verdict == Verdict.OTHER) {
       return;
     } else if (ledger.has(Feature.PROVEN_REPLAYS)) {
       ledger.onDecided();
     }
     lastReplayAt = ledger.history().position() + 1;
-    if (write.getEffectsCount() == 0 && !doubted.hasResolution()) {
+    boolean isUnproven =
+        write.getEffectsCount() == 0
+            && verdict == Verdict.UNREPORTED
+            && ledger.has(Feature.PROVEN_REPLAYS);
+    if (write.getEffectsCount() == 0 && !isUnproven && !doubted.hasResolution()) {
       totals.setOpenInDoubt(totals.getOpenInDoubt() - 1);
     }
     store.put(
@@ -383,6 +391,7 @@ public final class StepsInDoubt {
         doubted.toBuilder()
             .addAllEffects(write.getEffectsList())
             .setStateHash(write.getStateHash())
+            .setUnproven(isUnproven)
             .build());
   }
 
@@ -405,7 +414,7 @@ public final class StepsInDoubt {
       return Decisions.refusalAfter(earlier.getDecision(), verb, decision);
     } else if (paysNothing(step)) {
       return "it pays nothing, so there is nothing to decide";
-    } else if (release && step.getEffectsCount() == 0) {
+    } else if (release && step.getStateHash().isEmpty()) {
       return "its payments are not known. If they are still unknown once its job pays again, settle it";
     }
     String doubt = release ? doubtAboutReplay(step, request) : "";
@@ -414,12 +423,13 @@ public final class StepsInDoubt {
     }
     totals.setOpenInDoubt(totals.getOpenInDoubt() - 1);
     Payment.Builder resolved = step.toBuilder();
+    Outcome released = step.getEffectsCount() > 0 ? Outcome.RELEASED : Outcome.DELIVERED;
     resolved
         .getResolutionBuilder()
-        .setOutcome(release ? Outcome.RELEASED : Outcome.SETTLED)
+        .setOutcome(release ? released : Outcome.SETTLED)
         .setDecision(decision);
     store.put(Key.of(TABLE, step.getJob(), step.getStep()), resolved.build());
-    if (release) {
+    if (resolved.getResolution().getOutcome() == Outcome.RELEASED) {
       totals.setReleasedInDoubt(countReleased() + 1);
       store.put(Key.of(RELEASED, step.getJob(), step.getStep()), resolved.build());
     }
@@ -435,15 +445,31 @@ public final class StepsInDoubt {
     } else if (verdict == Verdict.OTHER) {
       return "its replay paid other amounts than were confirmed. Settle it";
     }
-    return request.getKindsWithOneBuildList().contains(kind)
-        ? ""
-        : ("its worker has not reported it, and another build of %s may have replayed it. Try again"
-                + " if a zone was silent. Otherwise check its amounts, and settle it")
-            .formatted(kind);
+    if (!request.getKindsWithOneBuildList().contains(kind)) {
+      return ("its worker has not reported it, and another build of %s may have replayed it. Try again"
+              + " if a zone was silent. Otherwise check its amounts, and settle it")
+          .formatted(kind);
+    }
+    return possiblePayers(step).stream()
+        .filter(zone -> !request.getZonesAskedList().contains(zone))
+        .findFirst()
+        .map(
+            ("its worker has not reported it, and nothing shows which builds %s had. Finalize that zone,"
+                    + " or refresh a federation file that lacks it. Otherwise check the step's amounts, and settle it")
+                ::formatted)
+        .orElse("");
+  }
+
+  /** A zone that was written off before the log's end has paid no step that the log lost. */
+  private List<String> possiblePayers(Payment step) {
+    RecoveryInfo latest = recovery.describe();
+    return step.getSequence() > latest.getPayments()
+        ? latest.getZonesList().stream().map(RecoveringZone::getZone).toList()
+        : trust.sites().stream().map(Site::getName).filter(it -> !Shards.isSink(it)).toList();
   }
 
   private static boolean paysNothing(Payment step) {
-    return !step.getStateHash().isEmpty() && step.getEffectsCount() == 0;
+    return !step.getStateHash().isEmpty() && step.getEffectsCount() == 0 && !step.getUnproven();
   }
 
   public long countReleased() {

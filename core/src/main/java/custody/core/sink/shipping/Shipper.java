@@ -204,7 +204,7 @@ public final class Shipper implements OutsideCopy {
   }
 
   /** A mark that covers those payments, and that a sink rebuilt from the log would have. */
-  Mark mark() {
+  public Mark mark() {
     return outbox.hasLog() && shipped.getPosition() < history.lastDecided()
         ? history.markAt(shipped.getPosition())
         : history.newest();

@@ -55,7 +55,8 @@ final class ZoneClocks {
   /** The time by the shard's own clocks, and the date by its wall clocks. */
   record Claim(long timeMs, long wallMs) {}
 
-  private record Heard(String zone, long wallMs, long countMs, long notedMs, long atMs) {}
+  private record Heard(
+      String zone, long wallMs, long countMs, long roundTripMs, long notedMs, long atMs) {}
 
   /** A zone's count, or else its wall clock. */
   private record Clock(String zone, boolean isCount) {}
@@ -88,7 +89,10 @@ final class ZoneClocks {
   void onProbe(AdvanceRequest probe, long nowMs) {
     long wallMs = Math.clamp(probe.getWallMs(), 0, LATEST_MS);
     long countMs = Math.clamp(probe.getCountMs(), 0, LATEST_MS);
-    var zone = new Heard(probe.getZone(), wallMs, countMs, probe.getNotedMs(), host.monotonicMs());
+    long roundTripMs = Math.clamp(probe.getRoundTripMs(), 0, TOLERANCE_MS);
+    var zone =
+        new Heard(
+            probe.getZone(), wallMs, countMs, roundTripMs, probe.getNotedMs(), host.monotonicMs());
     if (wasOvertaken(zone)) {
       return;
     }
@@ -283,7 +287,9 @@ final class ZoneClocks {
         agree(countMs, byWallClockMs(zone))
             || agree(countMs, claim.timeMs())
             || doesAnotherSay(countMs, zone);
-    return isBorneOut ? countMs : Math.min(countMs, voteByWallClockMs(zone, claim));
+    // The count stood still on its way to the zone and back.
+    long arrivedMs = countMs + zone.roundTripMs();
+    return isBorneOut ? arrivedMs : Math.min(arrivedMs, voteByWallClockMs(zone, claim));
   }
 
   /** A wall clock may be the wrong one, so it can withhold its consent, and not set the time. */

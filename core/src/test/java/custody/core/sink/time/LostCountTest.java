@@ -51,6 +51,7 @@ final class LostCountTest {
     final String roster;
     long wallAheadMs;
     long countAheadMs;
+    int roundTripMs;
     boolean isOld;
 
     /** The shard's count less the true time, if its leader has been told. */
@@ -75,7 +76,10 @@ final class LostCountTest {
       var probe = AdvanceRequest.newBuilder().setZone(name).setRoster(roster);
       if (!isOld) {
         probe.setWallMs(sink.nowMs() + wallAheadMs);
-        probe.setCountMs(isTold ? sink.nowMs() + gapMs + countAheadMs : 0).setNotedMs(notedMs);
+        probe
+            .setCountMs(isTold ? sink.nowMs() + gapMs + countAheadMs - roundTripMs : 0)
+            .setNotedMs(notedMs);
+        probe.setRoundTripMs(roundTripMs);
       }
       return probe;
     }
@@ -119,6 +123,31 @@ final class LostCountTest {
 
     assertOnTime();
     assertThat(problem()).isEmpty();
+  }
+
+  @Test
+  @KnownBug(value = "each-reboot-delays-every-schedule", failsWith = "expected: 0L")
+  void rebootsAtWhichCallsAreSlowerThanUsualLengthenNoDelay() {
+    begin(Format.NEWEST);
+    zones.forEach(zone -> zone.countAheadMs = -340);
+    for (int i = 0; i < 10; i++) {
+      rebootAll(20_000, 0);
+      run(15_000);
+    }
+
+    assertOnTime();
+  }
+
+  @Test
+  void rebootsFarFromTheZonesLengthenNoDelay() {
+    begin(Format.NEWEST);
+    zones.forEach(zone -> zone.roundTripMs = 340);
+    for (int i = 0; i < 10; i++) {
+      rebootAll(20_000, 0);
+      run(15_000);
+    }
+
+    assertOnTime();
   }
 
   @ParameterizedTest
