@@ -8,6 +8,6 @@
 
 **Fix.** Once a copy has failed to connect, only an answer from the bank stops that count.
 
-**Not done.** A copy that only ever gets errors, such as status 403, still keeps its turn, and `status` fails. If it gave way too, each new turn would begin the search for a payment that makes requests hang again, and that search can take more than 30 s.
+**Not done.** A copy that only ever gets errors, such as status 500, still keeps its turn, and `status` fails. If it gave way too, each new turn would begin the search for a payment that makes requests hang again, and that search can take more than 30 s.
 
 **Test.** `DelivererTest.itGivesWayThoughSomeOfItsAttempts…` failed before the fix.

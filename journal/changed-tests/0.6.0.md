@@ -13,6 +13,7 @@ A fourth found `OldFilesTest`, `SilentZoneTest`, `SendAheadTest`, `RunbookIT` an
 | `StandbyCopiesTest.aHolderThatCannotCopy…` | The last copies stay. Only a copy that a rule bars goes after two minutes. `LAST_COPY_KEPT` lost its excuse too |
 | `DrainedKindsTest.liveJobsStayOnlyIfMany…` | 12 of 20 live jobs stay, where none did |
 | `LentStateTest` | A loan is gone after 77 s, where it was 45, also through four elections. One that has its copy is gone within 10 s |
+| `DeliveryTest.aJobThatTheBankKeepsFailing…` | The lag counts the delayed job. That other jobs are under a second behind is now read from the place and the ledger |
 | `NodeWorkerIT` | A drain with a failed canary exits with 1 |
 | `ShardsIT` | `job show` with a dead shard exits with 3, and says "running or paused" |
 | `OldFilesTest` | The only replica of a shard may not stop |

@@ -13,6 +13,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import javax.net.ssl.SSLContext;
+import org.apache.hc.client5.http.SystemDefaultDnsResolver;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -60,7 +61,11 @@ public final class DeliverCommand implements Runnable {
         client.directory().shards().sites().stream()
             .map(shard ->
                 new DeliveryLoop(
-                    client, shard, loop -> new HttpBank(url, context, bankTimeout, loop)))
+                    client,
+                    shard,
+                    loop ->
+                        new HttpBank(
+                            url, context, SystemDefaultDnsResolver.INSTANCE, bankTimeout, loop)))
             .toList();
     var ends = loops.stream().map(DeliveryLoop::start).toArray(CompletableFuture<?>[]::new);
     Runtime.getRuntime().addShutdownHook(new Thread(() -> stop(loops, ends), "shutdown"));

@@ -39,7 +39,10 @@ final class DeliveryLoop implements Shard {
     this.client = client;
     this.shard = shard;
     long copy = new SecureRandom().nextLong();
-    deliverer = new Deliverer(this, bank.apply(inputs::add), DeliveryLoop::nowMs, copy);
+    // The rest of the heap is for pages that are being read, and for requests.
+    long memoryBytes = Runtime.getRuntime().maxMemory() / 4 / client.directory().shards().count();
+    deliverer =
+        new Deliverer(this, bank.apply(inputs::add), DeliveryLoop::nowMs, copy, memoryBytes);
   }
 
   private static long nowMs() {

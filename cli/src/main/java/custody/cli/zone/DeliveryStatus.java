@@ -9,13 +9,13 @@ final class DeliveryStatus {
   private DeliveryStatus() {}
 
   static String of(DeliveryInfo delivery) {
-    return "through sequence %s, %s behind%s%s"
+    return "through sequence %s%s, %s behind%s"
         .formatted(
             Text.number(delivery.getThrough()),
-            Text.duration(delivery.getLagMs()),
             delivery.getDelayedJobs() == 0
                 ? ""
-                : ", except for " + Text.count(delivery.getDelayedJobs(), "delayed job"),
+                : " except for " + Text.count(delivery.getDelayedJobs(), "delayed job"),
+            Text.duration(delivery.getLagMs()),
             DeliveryProblems.isUnattended(delivery) ? ". No copy runs" : "");
   }
 }

@@ -13,7 +13,6 @@ import custody.cli.Failure;
 import custody.client.deliver.Bank;
 import custody.client.deliver.Bank.Answer;
 import custody.client.deliver.Bank.Outcome;
-import custody.knownbug.KnownBug;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -21,9 +20,13 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import org.apache.hc.client5.http.DnsResolver;
+import org.apache.hc.client5.http.SystemDefaultDnsResolver;
+import org.apache.hc.client5.http.impl.InMemoryDnsResolver;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class HttpBankTest {
@@ -90,21 +93,57 @@ class HttpBankTest {
   }
 
   /** A failed request is split, and the smaller ones use up the bank's limit. */
-  @Test
-  @KnownBug(value = "rate-limit-starves-delivery", failsWith = "the result of status 429")
-  void aRateLimitIsBlamedOnNoPayment() {
-    assertThat(post(replying(429, PAID), 60))
-        .as("the result of status 429")
-        .isNotInstanceOfAny(Bank.Failed.class, Bank.Answered.class);
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {"429|7|7000", "503|soon|0", "503|-1|0", "429|Sun, 06 Nov 1994 08:49:37 GMT|0"})
+  void aRateLimitIsBlamedOnNoPayment(int status, String retryAfter, long waitMs) {
+    HttpHandler limits =
+        exchange -> {
+          exchange.getResponseHeaders().add("Retry-After", retryAfter);
+          replying(status, PAID).handle(exchange);
+        };
+
+    assertThat(post(limits, 60))
+        .isEqualTo(new Bank.Busy("the bank answered with HTTP status " + status, waitMs));
   }
 
   /** Only that result makes a copy give its turn to another. */
+  @ParameterizedTest
+  @ValueSource(ints = {401, 403, 407})
+  void aBankThatRefusesTheCallerIsUnreachable(int status) {
+    assertThat(post(replying(status, PAID), 60)).isInstanceOf(Bank.Unreachable.class);
+  }
+
   @Test
-  @KnownBug(value = "refused-deliverer-keeps-its-turn", failsWith = "the result of status 403")
-  void aBankThatRefusesTheCallerIsUnreachable() {
-    assertThat(post(replying(403, PAID), 60))
-        .as("the result of status 403")
-        .isInstanceOf(Bank.Unreachable.class);
+  void aBankMayAskForSmallerRequests() {
+    assertThat(post(replying(413, ""), 60)).isInstanceOf(Bank.TooLarge.class);
+  }
+
+  @Test
+  void aReplyWithNoEndIsCutOff() {
+    HttpHandler endless =
+        exchange -> {
+          exchange.sendResponseHeaders(200, 0);
+          while (true) {
+            exchange.getResponseBody().write(new byte[1 << 16]);
+          }
+        };
+
+    assertThat(post(endless, 60)).isEqualTo(new Bank.Failed("the bank's reply has over 8 MiB"));
+  }
+
+  @Test
+  void eachAddressOfTheBankIsTried() {
+    server.createContext("/payments", replying(200, PAID));
+    var names = new InMemoryDnsResolver();
+    names.add("127.0.0.1", InetAddress.ofLiteral("127.0.0.2"));
+    assertThat(post(names, 60)).isEqualTo(new Bank.Unreachable("cannot connect to the bank"));
+
+    names.add("127.0.0.1", InetAddress.ofLiteral("127.0.0.2"), InetAddress.ofLiteral("127.0.0.1"));
+    for (int i = 0; i < 20; i++) {
+      assertThat(post(names, 60)).isInstanceOf(Bank.Answered.class);
+    }
   }
 
   @Test
@@ -147,9 +186,14 @@ class HttpBankTest {
 
   private Bank.Result post(HttpHandler handler, int timeoutSeconds) {
     server.createContext("/payments", handler);
+    return post(SystemDefaultDnsResolver.INSTANCE, timeoutSeconds);
+  }
+
+  private Bank.Result post(DnsResolver names, int timeoutSeconds) {
     var url = Endpoints.parse("http://127.0.0.1:" + server.getAddress().getPort() + "/payments");
     var result = new CompletableFuture<Bank.Result>();
-    new HttpBank(url, new BankTls().context(), Duration.ofSeconds(timeoutSeconds), Runnable::run)
+    new HttpBank(
+            url, new BankTls().context(), names, Duration.ofSeconds(timeoutSeconds), Runnable::run)
         .post(List.of(new Bank.Line(STEP, 0)), result::complete);
     return result.join();
   }

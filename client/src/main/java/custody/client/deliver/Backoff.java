@@ -15,6 +15,10 @@ final class Backoff {
     return gapMs > 0;
   }
 
+  boolean isAtLongest() {
+    return gapMs == LONGEST_MS;
+  }
+
   boolean allows(long nowMs) {
     return !isFailing() || nowMs >= nextMs;
   }

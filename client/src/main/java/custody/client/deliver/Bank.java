@@ -13,8 +13,12 @@ public interface Bank {
   /** The URL, by which the sink knows it. */
   String endpoint();
 
-  /** Always gives one result in time, on the deliverer's thread, and never before it returns. */
-  void post(List<Line> payments, Consumer<Result> done);
+  /**
+   * Always gives one result in time, on the deliverer's thread, and never before it returns.
+   *
+   * @return closes the request's connection, once its result no longer matters
+   */
+  Runnable post(List<Line> payments, Consumer<Result> done);
 
   /**
    * One payment.
@@ -40,8 +44,18 @@ public interface Bank {
   /** The bank may have made any of the payments, and any of them may be the cause. */
   record Failed(String problem) implements Result {}
 
-  /** There was no connection, so no payment is to blame. */
+  /** This copy has no connection, or is not let in. Another may be. */
   record Unreachable(String problem) implements Result {}
+
+  /**
+   * The bank takes no request just now.
+   *
+   * @param waitMs how long it asks for none, or 0
+   */
+  record Busy(String problem, long waitMs) implements Result {}
+
+  /** The bank takes only smaller requests. */
+  record TooLarge(String problem) implements Result {}
 
   /**
    * What the bank says of one payment.

@@ -29,6 +29,10 @@ public final class Deliverer {
   private final Bank bank;
   private final LongSupplier clockMs;
   private final long copy;
+  private final double memoryShare;
+
+  /** What the bank has asked of this copy holds in its next turn too. */
+  private final Pace pace = new Pace();
 
   private @Nullable Turn turn;
   private long claimAtMs = Long.MIN_VALUE;
@@ -38,8 +42,10 @@ public final class Deliverer {
 
   /**
    * @param copy a random number for this process
+   * @param memoryBytes about how much its payments may take. It has no use for over 64 MiB
    */
-  public Deliverer(Shard shard, Bank bank, LongSupplier clockMs, long copy) {
+  public Deliverer(Shard shard, Bank bank, LongSupplier clockMs, long copy, long memoryBytes) {
+    memoryShare = Math.min(1, (double) memoryBytes / (Queues.LEDGER_BYTES + Queues.DELAYED_BYTES));
     this.shard = shard;
     this.bank = bank;
     this.clockMs = clockMs;
@@ -68,7 +74,7 @@ public final class Deliverer {
     if (reply.getDeliver().getTurn() != 0) {
       LOG.info("Delivering for {}, after {}", shard.name(), reply.getDeliver().getThrough());
       waitsBecause = "";
-      turn = new Turn(shard, bank, clockMs, reply.getDeliver());
+      turn = new Turn(shard, bank, pace, clockMs, memoryShare, reply.getDeliver());
       if (isStopping) {
         turn.leave();
       }

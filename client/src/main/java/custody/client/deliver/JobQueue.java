@@ -4,6 +4,7 @@ import custody.api.Payment;
 import java.util.ArrayDeque;
 import java.util.BitSet;
 import java.util.Deque;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,10 +28,23 @@ final class JobQueue {
   /** The first step's payments that have their final answer, if some have not. */
   @Nullable BitSet answered;
 
-  /** How often the first step has been posted in vain, and how often its whole request failed. */
+  /** How far into the first step's payments its last request went. */
+  int postedLines;
+
+  /** What its steps take in memory. */
+  long bytes;
+
+  /** How often the first step has been posted in vain. */
   int failures;
 
-  int failedRequests;
+  /** How far the search for a payment that makes requests fail has narrowed to the first step. */
+  int suspicion;
+
+  /** Null unless the bank has refused the first step since it last answered for it. */
+  Refusals.@Nullable History refused;
+
+  /** If it is delayed: when the sink took its first step that lacks an answer. */
+  long waitsSinceMs;
 
   /** It is waiting for a retry, a read, a request or the bank's answer. */
   boolean isBusy;
@@ -56,6 +70,19 @@ final class JobQueue {
 
   boolean isAnswered(int line) {
     return answered != null && answered.get(line);
+  }
+
+  /** Adds the first step's payments that lack an answer, until the list has so many. */
+  void addUnanswered(List<Bank.Line> payments, int most) {
+    Payment step = steps.element();
+    for (postedLines = 0; postedLines < step.getEffectsCount(); postedLines++) {
+      if (!isAnswered(postedLines)) {
+        if (payments.size() == most) {
+          return;
+        }
+        payments.add(new Bank.Line(step, postedLines));
+      }
+    }
   }
 
   void setAnswered(int line) {

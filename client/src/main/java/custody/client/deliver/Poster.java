@@ -1,69 +1,91 @@
 package custody.client.deliver;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
+import static custody.client.deliver.Lane.Kind.BLAMED;
+import static custody.client.deliver.Lane.Kind.FIRST_TRY;
+import static custody.client.deliver.Lane.Kind.SUSPECT;
 
-import custody.api.AnswerForJob;
-import custody.api.BankAnswer;
-import custody.api.Effect;
-import custody.api.Limits;
-import custody.api.Payment;
-import custody.client.deliver.Bank.Answer;
-import custody.client.deliver.Bank.Line;
-import custody.client.deliver.Bank.Outcome;
-import java.util.ArrayDeque;
+import custody.client.deliver.Lane.Batch;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Queue;
 import java.util.function.LongSupplier;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * Posts the queues' first steps, in batches and side by side.
  *
- * <p>One payment can make a whole request fail. So the steps of a failed request are posted again
- * in smaller and smaller batches, until the one to blame is alone. Steps that have failed before
- * have their own backoff and only half of the requests, so they never delay new ones.
+ * <p><b>A request with no answer costs only whoever is to blame.</b>
+ *
+ * <ul>
+ *   <li>If the bank refuses this copy, or is busy, the batch goes back whole. {@link Turn} then
+ *       gives way to another copy, or the {@link Pace} slows.
+ *   <li>Otherwise any payment may be the cause, so the steps go down the {@link Lane}s in smaller
+ *       and smaller batches, until the one to blame is alone. So does a batch that {@link Patience
+ *       hangs}, or whose {@link Refusals} are odd.
+ * </ul>
  */
 final class Poster {
   private static final Logger LOG = LoggerFactory.getLogger(Poster.class);
-  private static final int MOST_OPEN = 32;
-  private static final int BATCH_BYTES = 512 << 10;
-
-  /** The most steps in a batch, by how often their requests have failed. */
-  private static final List<Integer> BATCH_STEPS = List.of(500, 64, 8, 1);
-
   private static final int LOOK_FOR_LONGEST_MS = 100;
-  private static final String CUT = "...";
 
-  /** Steps that may share a request. */
-  private record Lane(int batchSteps, Backoff backoff, Queue<JobQueue> waiting) {
-    Lane(int batchSteps, Backoff backoff) {
-      this(batchSteps, backoff, new ArrayDeque<>());
+  /** One that has no result yet. Compared by identity. */
+  private static final class Request {
+    final Lane lane;
+    final Batch batch;
+    final long sentMs;
+    Runnable close = () -> {};
+
+    Request(Lane lane, Batch batch, long sentMs) {
+      this.lane = lane;
+      this.batch = batch;
+      this.sentMs = sentMs;
+    }
+
+    int payments() {
+      return batch.payments().size();
     }
   }
 
   private final Bank bank;
+  private final Pace pace;
   private final Queues queues;
+  private final Answers answers;
   private final LongSupplier clockMs;
   private final Runnable afterResult;
-  private final Lane firstTries = new Lane(BATCH_STEPS.getFirst(), new Backoff());
+  private final Patience patience = new Patience();
+  private final Refusals refusals = new Refusals();
+  private final Lane firstTries = new Lane(FIRST_TRY, Lane.MOST_STEPS, new Backoff());
   private final Backoff retryBackoff = new Backoff();
-  private final List<Lane> retries =
-      BATCH_STEPS.stream().map(steps -> new Lane(steps, retryBackoff)).toList();
 
-  private int nextRetryLane;
-  private int open;
-  private int openRetries;
+  /** By suspicion. A step that has failed alone only once need not wait behind hopeless ones. */
+  private final List<Lane> retries =
+      List.of(
+          new Lane(SUSPECT, Lane.MOST_STEPS, retryBackoff),
+          new Lane(SUSPECT, 64, retryBackoff),
+          new Lane(SUSPECT, 8, retryBackoff),
+          new Lane(SUSPECT, 1, retryBackoff),
+          new Lane(BLAMED, 1, retryBackoff),
+          new Lane(BLAMED, 1, retryBackoff));
+
+  /** In the order of their turns. One whose batch is refused keeps its turn. */
+  private final List<Lane> lanes =
+      new ArrayList<>(Stream.concat(retries.stream(), Stream.of(firstTries)).toList());
+
+  /** Oldest first. */
+  private final List<Request> open = new ArrayList<>();
+
   private long lookForLongestAtMs = Long.MIN_VALUE;
   private long unreachableSinceMs = Long.MAX_VALUE;
   private boolean isConnected;
   private String problem = "";
 
-  Poster(Bank bank, Queues queues, LongSupplier clockMs, Runnable afterResult) {
+  Poster(Bank bank, Pace pace, Queues queues, LongSupplier clockMs, Runnable afterResult) {
     this.bank = bank;
+    this.pace = pace;
     this.queues = queues;
+    this.answers = new Answers(queues);
     this.clockMs = clockMs;
     this.afterResult = afterResult;
   }
@@ -74,7 +96,7 @@ final class Poster {
   }
 
   boolean isIdle() {
-    return open == 0;
+    return open.isEmpty();
   }
 
   /** Whether some request has ended, and the bank does not count as unreachable. */
@@ -83,174 +105,172 @@ final class Poster {
   }
 
   /**
-   * Only an answer ends this. A failed request does not, since with TLS 1.3 a refused certificate
-   * often looks like a broken connection.
+   * A failed request does not end this, since with TLS 1.3 a refused certificate often looks like a
+   * broken connection.
    */
   long unreachableMs() {
     return unreachableSinceMs == Long.MAX_VALUE ? 0 : clockMs.getAsLong() - unreachableSinceMs;
   }
 
   void post() {
+    long nowMs = clockMs.getAsLong();
+    giveUpThoseThatHang(nowMs);
     for (JobQueue next; (next = queues.nextToPost()) != null; ) {
       boolean isFirstTry = next.failures == 0 && next.source != JobQueue.Source.RELEASED;
-      Lane lane =
-          isFirstTry ? firstTries : retries.get(Math.min(next.failedRequests, retries.size() - 1));
-      lane.waiting().add(next);
+      (isFirstTry ? firstTries : retries.get(next.suspicion)).add(next);
     }
-    for (int idle = 0; idle < retries.size() && openRetries < MOST_OPEN / 2; ) {
-      idle = postFrom(retries.get(nextRetryLane)) ? 0 : idle + 1;
-      nextRetryLane = (nextRetryLane + 1) % retries.size();
+    for (int i = 0; i < lanes.size(); ) {
+      if (mayPost(lanes.get(i), nowMs)) {
+        lanes.add(lanes.remove(i));
+        postFrom(lanes.getLast(), nowMs);
+      } else {
+        i++;
+      }
     }
-    while (postFrom(firstTries)) {}
-    long nowMs = clockMs.getAsLong();
-    boolean isStarved = firstTries.waiting().isEmpty() && !firstTries.backoff().isFailing();
-    if (queues.isFull() && isStarved && nowMs >= lookForLongestAtMs) {
+    if (queues.isFull() && !firstTries.backoff.isFailing() && nowMs >= lookForLongestAtMs) {
       lookForLongestAtMs = nowMs + LOOK_FOR_LONGEST_MS;
       queues.delayLongest();
     }
   }
 
-  private boolean postFrom(Lane lane) {
-    long sentMs = clockMs.getAsLong();
-    if (lane.waiting().isEmpty() || open >= MOST_OPEN || !lane.backoff().allows(sentMs)) {
-      return false;
-    }
-    var batch = new ArrayList<JobQueue>();
-    var lines = new ArrayList<Line>();
-    for (int bytes = 0; fits(lane, batch.size(), lines.size(), bytes); ) {
-      JobQueue queue = lane.waiting().remove();
-      Payment step = queue.steps.element();
-      batch.add(queue);
-      bytes += step.getSerializedSize();
-      for (int i = 0; i < step.getEffectsCount(); i++) {
-        if (!queue.isAnswered(i)) {
-          lines.add(new Line(step, i));
-        }
+  /** That is safe, since the bank pays each id once. */
+  private void giveUpThoseThatHang(long nowMs) {
+    for (Request request : List.copyOf(open)) {
+      if (request.lane.kind != BLAMED
+          && patience.hasRunOut(request.payments(), request.sentMs, nowMs)) {
+        open.remove(request);
+        request.close.run();
+        setProblem("the bank left a request unanswered, while it answered later ones");
+        onFailed(request, nowMs);
       }
     }
-    int retry = lane.backoff() == retryBackoff ? 1 : 0;
-    open++;
-    openRetries += retry;
-    lane.backoff().onSent(sentMs);
-    bank.post(
-        lines,
-        result -> {
-          open--;
-          openRetries -= retry;
-          onResult(lane, batch, result, sentMs);
-          afterResult.run();
-        });
-    return true;
   }
 
-  private static boolean fits(Lane lane, int steps, int payments, int bytes) {
-    JobQueue next = lane.waiting().peek();
-    return next != null
-        && steps < lane.batchSteps()
-        && bytes < BATCH_BYTES
-        && payments + next.steps.element().getEffectsCount() <= Limits.EFFECTS_PER_STEP;
+  private boolean mayPost(Lane lane, long nowMs) {
+    return !lane.isEmpty()
+        && open.size() < Pace.MOST_OPEN
+        && pace.allowsAny(nowMs)
+        && lane.backoff.allows(nowMs)
+        && open.stream().filter(it -> it.lane.kind == lane.kind).count()
+            < Math.min(lane.kind.mostOpen, pace.mostOpen())
+        && (pace.allowsSmall(open.size(), nowMs) || lane.hasFullBatch(pace.mostPayments()));
   }
 
-  private void onResult(Lane lane, List<JobQueue> batch, Bank.Result result, long sentMs) {
-    long nowMs = clockMs.getAsLong();
-    boolean hasAnswered = false;
+  private void postFrom(Lane lane, long nowMs) {
+    var request = new Request(lane, lane.take(pace.mostPayments()), nowMs);
+    open.add(request);
+    pace.onSent(nowMs);
+    lane.backoff.onSent(nowMs);
+    request.close =
+        bank.post(
+            request.batch.payments(),
+            result -> {
+              if (open.remove(request)) {
+                onResult(request, result, clockMs.getAsLong());
+                afterResult.run();
+              }
+            });
+  }
+
+  private void onResult(Request request, Bank.Result result, long nowMs) {
     switch (result) {
-      case Bank.Answered(var answers) -> {
+      case Bank.Answered(var byId) -> {
         setProblem("");
         unreachableSinceMs = Long.MAX_VALUE;
-        for (JobQueue queue : batch) {
-          hasAnswered |= take(queue, answers, nowMs);
-        }
+        onAnswered(request, byId, nowMs);
       }
       case Bank.Failed(String why) -> {
         setProblem(why);
-        for (JobQueue queue : batch) {
-          queue.failedRequests++;
-          queues.onFailed(queue, problem, /* isToBlame= */ batch.size() == 1, nowMs);
-        }
+        patience.onFailed(request.payments(), request.sentMs, nowMs);
+        onFailed(request, nowMs);
       }
       case Bank.Unreachable(String why) -> {
         setProblem(why);
         unreachableSinceMs = Math.min(unreachableSinceMs, nowMs);
-        lane.waiting().addAll(batch);
+        onRefused(request, nowMs);
+      }
+      case Bank.Busy(String why, long waitMs) -> {
+        setProblem(why);
+        unreachableSinceMs = Long.MAX_VALUE;
+        if (!Refusals.areSingledOut(request.batch.steps())) {
+          pace.waitFor(waitMs, nowMs);
+        }
+        if (request.lane.kind == FIRST_TRY) {
+          pace.slowDown(request.sentMs, nowMs);
+        }
+        onRefused(request, nowMs);
+      }
+      case Bank.TooLarge(String why) when request.payments() == 1 -> {
+        setProblem(why);
+        onFailed(request, nowMs);
+      }
+      case Bank.TooLarge _ -> {
+        pace.onTooLarge(request.payments());
+        request.lane.putBack(request.batch);
       }
     }
     isConnected = unreachableSinceMs == Long.MAX_VALUE;
-    if (hasAnswered) {
-      firstTries.backoff().onSuccess();
+  }
+
+  private void onAnswered(Request request, Map<String, Bank.Answer> byId, long nowMs) {
+    refusals.onAnswered(request.batch);
+    pace.onAnswered(request.payments(), nowMs - request.sentMs);
+    patience.onAnswered(request.payments(), request.sentMs, nowMs);
+    // An older request that is still open may hang.
+    if (open.stream().noneMatch(it -> it.lane == request.lane && it.sentMs < request.sentMs)) {
+      request.lane.onAnswered();
+    }
+    boolean hasFinalAnswer = false;
+    for (JobQueue queue : request.batch.steps()) {
+      hasFinalAnswer |= answers.take(queue, byId, nowMs);
+    }
+    if (!hasFinalAnswer) {
+      request.lane.backoff.onFailure(request.sentMs, nowMs);
+    } else if (!request.batch.isProbe()) {
+      // The batch that follows a probe waits as long as that did, or a rate limit would refuse it.
+      firstTries.backoff.onSuccess();
       retryBackoff.onSuccess();
-    } else {
-      lane.backoff().onFailure(sentMs, nowMs);
     }
   }
 
-  /** Returns whether any of the first step's payments got its final answer. */
-  private boolean take(JobQueue queue, Map<String, Answer> answers, long nowMs) {
-    Payment step = queue.steps.element();
-    boolean hasAnswered = false;
-    String obstacle = null;
-    for (int i = 0; i < step.getEffectsCount(); i++) {
-      if (queue.isAnswered(i)) {
-        continue;
-      }
-      var line = new Line(step, i);
-      Answer answer = answers.get(line.id());
-      if (answer == null) {
-        obstacle = "the bank's reply left out " + line.id();
-      } else if (answer.outcome() == Outcome.RETRY) {
-        obstacle = "the bank asks to retry " + line.id() + ": " + answer.detail();
-      } else {
-        hasAnswered = true;
-        queue.setAnswered(i);
-        if (answer.outcome() == Outcome.REJECTED || answer.tellsJob()) {
-          queues.onAnswer(forJob(line, answer));
-        }
-      }
-    }
-    if (obstacle == null) {
-      queues.onDelivered(queue);
+  private void onRefused(Request request, long nowMs) {
+    refusals.onRefused(request.batch.steps(), nowMs);
+    if (Refusals.areSingledOut(request.batch.steps())) {
+      onFailed(request, nowMs);
     } else {
-      queue.failedRequests = 0;
-      queues.onFailed(queue, shortened(obstacle), /* isToBlame= */ true, nowMs);
+      request.lane.backoff.onFailure(request.sentMs, nowMs);
+      request.lane.putBack(request.batch);
+      lanes.remove(request.lane);
+      lanes.addFirst(request.lane);
     }
-    return hasAnswered;
   }
 
-  private static AnswerForJob forJob(Line line, Answer answer) {
-    Effect effect = line.effect();
-    return AnswerForJob.newBuilder()
-        .setJob(line.step().getJob())
-        .setAnswer(
-            BankAnswer.newBuilder()
-                .setId(line.id())
-                .setRejected(answer.outcome() == Outcome.REJECTED)
-                .setDetail(shortened(answer.detail())))
-        .setStep(line.step().getStep())
-        .setPayer(effect.getPayer())
-        .setPayee(effect.getPayee())
-        .setAmount(effect.getAmount())
-        .setCurrency(effect.getCurrency())
-        .setReference(effect.getReference())
-        .build();
+  private void onFailed(Request request, long nowMs) {
+    request.lane.onFailed();
+    request.lane.backoff.onFailure(request.sentMs, nowMs);
+    int steps = request.batch.steps().size();
+    for (JobQueue queue : request.batch.steps()) {
+      queue.suspicion = suspicionAfter(queue.suspicion, steps);
+      queues.onFailed(queue, problem, /* isToBlame= */ steps == 1, nowMs);
+    }
+  }
+
+  /** The next lane whose batches are smaller than the one that failed. */
+  private int suspicionAfter(int before, int steps) {
+    if (steps > 1 && retries.get(before).leastSteps == 1) {
+      return before;
+    }
+    int next = Math.min(before + 1, retries.size() - 1);
+    while (retries.get(next).kind != BLAMED && retries.get(next).leastSteps >= steps) {
+      next++;
+    }
+    return next;
   }
 
   private void setProblem(String why) {
-    if (!why.isEmpty() && !shortened(why).equals(problem)) {
+    if (!why.isEmpty() && !Answers.shortened(why).equals(problem)) {
       LOG.warn("A request to the bank failed, and will be repeated: {}", why);
     }
-    problem = shortened(why);
-  }
-
-  /**
-   * Text from the bank, as a note may hold it. One with half of a character would be refused, so
-   * this cuts between characters, and writes "?" for a half that the bank sent.
-   */
-  private static String shortened(String text) {
-    String whole = new String(text.getBytes(UTF_8), UTF_8);
-    if (whole.length() <= Limits.REASON_CHARS) {
-      return whole;
-    }
-    int end = Limits.REASON_CHARS - CUT.length();
-    return whole.substring(0, Character.isLowSurrogate(whole.charAt(end)) ? end - 1 : end) + CUT;
+    problem = Answers.shortened(why);
   }
 }

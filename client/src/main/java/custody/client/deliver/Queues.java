@@ -1,5 +1,6 @@
 package custody.client.deliver;
 
+import com.google.common.collect.TreeMultiset;
 import custody.api.AnswerForJob;
 import custody.api.DelayedJob;
 import custody.api.Payment;
@@ -31,6 +32,9 @@ final class Queues {
   static final long LEDGER_BYTES = 48 << 20;
 
   static final long DELAYED_BYTES = 16 << 20;
+
+  /** A job with less behind its first step is not what fills the memory. */
+  private static final int LONG_QUEUE_BYTES = 48 << 10;
 
   /** Each takes about 250 bytes. Past this, a failing job holds up the rest. */
   private static final int MOST_DELAYED = 1_000_000;
@@ -64,13 +68,20 @@ final class Queues {
   private final Queue<JobQueue> toRetry =
       new PriorityQueue<>(Comparator.comparingLong(queue -> queue.retryAtMs));
 
+  /** Each delayed job's {@link JobQueue#waitsSinceMs}. */
+  private final TreeMultiset<Long> delayedSinceMs = TreeMultiset.create();
+
+  private final long mostLedgerBytes;
+  private final long mostOtherBytes;
   private long lastRead;
   private long ledgerBytes;
   private long otherBytes;
-  private int delayedJobs;
 
-  Queues(Notes notes, long through) {
+  /** It takes this share of the memory that one shard may have, from 0 to 1. */
+  Queues(Notes notes, long through, double share) {
     this.notes = notes;
+    mostLedgerBytes = (long) (share * LEDGER_BYTES);
+    mostOtherBytes = (long) (share * DELAYED_BYTES);
     lastRead = through;
   }
 
@@ -84,7 +95,12 @@ final class Queues {
   }
 
   boolean isFull() {
-    return ledgerBytes >= LEDGER_BYTES;
+    return ledgerBytes >= mostLedgerBytes;
+  }
+
+  /** When the sink took the oldest step of a delayed job that lacks an answer, or 0. */
+  long oldestDelayedMs() {
+    return delayedSinceMs.isEmpty() ? 0 : delayedSinceMs.elementSet().first();
   }
 
   long bytes() {
@@ -97,8 +113,9 @@ final class Queues {
     queue.nextStep = delayed.getStep();
     queue.lastStep = delayed.getLastStep();
     queue.failures = delayed.getProblem().isEmpty() ? 0 : 1;
+    queue.waitsSinceMs = delayed.getSinceMs();
     byJob.put(queue.job, queue);
-    delayedJobs++;
+    delayedSinceMs.add(queue.waitsSinceMs);
     goOn(queue);
     sealIfFull();
   }
@@ -109,7 +126,7 @@ final class Queues {
     JobQueue queue = byJob.get(step.getJob());
     if (queue != null && queue.source == Source.DELAYED) {
       queue.lastStep = Math.max(queue.lastStep, step.getStep());
-      if (queue.failures == 0 && queue.steps.size() < FEW_STEPS && otherBytes < DELAYED_BYTES) {
+      if (queue.failures == 0 && queue.steps.size() < FEW_STEPS && otherBytes < mostOtherBytes) {
         addIfNext(queue, step);
       }
     } else if (step.getEffectsCount() > 0) {
@@ -134,7 +151,7 @@ final class Queues {
 
   /** A delayed job whose next steps must be read and given to {@link #onRead}, if there is room. */
   @Nullable JobQueue nextToRead() {
-    return otherBytes < DELAYED_BYTES ? toRead.poll() : null;
+    return otherBytes < mostOtherBytes ? toRead.poll() : null;
   }
 
   void onRead(JobQueue delayed, List<Payment> steps, long nowMs) {
@@ -169,7 +186,7 @@ final class Queues {
     }
   }
 
-  /** A queue whose first step must be posted. It is then owed one of the next two calls. */
+  /** A queue whose first step must be posted. It is then owed one of the next three calls. */
   @Nullable JobQueue nextToPost() {
     return toPost.poll();
   }
@@ -180,7 +197,6 @@ final class Queues {
     forget(queue, step);
     queue.answered = null;
     queue.failures = 0;
-    queue.failedRequests = 0;
     if (queue.source == Source.RELEASED) {
       notes.addDelivered(StepOfJob.newBuilder().setJob(queue.job).setStep(step.getStep()).build());
     } else if (queue.source == Source.DELAYED) {
@@ -188,6 +204,11 @@ final class Queues {
     }
     goOn(queue);
     sealIfFull();
+  }
+
+  /** The first step is too large for one request, and has payments left to post. */
+  void onPartDelivered(JobQueue queue) {
+    goOn(queue);
   }
 
   /**
@@ -206,7 +227,7 @@ final class Queues {
       failedReleases.add(queue.job);
       return;
     } else if (queue.source == Source.DELAYED
-        || (queue.failures >= DELAY_AFTER_FAILURES && delayedJobs < MOST_DELAYED)) {
+        || (queue.failures >= DELAY_AFTER_FAILURES && delayedSinceMs.size() < MOST_DELAYED)) {
       delay(queue, 0);
       noteDelayed(queue, step, problem);
     }
@@ -215,12 +236,15 @@ final class Queues {
     sealIfFull();
   }
 
-  /** Delays the job with most steps, if it has many: it steps faster than the bank answers. */
+  /** Delays the job whose later steps take most memory: it pays faster than the bank answers. */
   void delayLongest() {
+    // Its first step is kept, and then counts with those of delayed jobs.
+    if (delayedSinceMs.size() >= MOST_DELAYED || otherBytes >= 2 * mostOtherBytes) {
+      return;
+    }
     byJob.values().stream()
-        .filter(it -> it.source == Source.LEDGER && it.steps.size() > FEW_STEPS)
-        .filter(_ -> delayedJobs < MOST_DELAYED)
-        .max(Comparator.comparingInt(it -> it.steps.size()))
+        .filter(it -> it.source == Source.LEDGER && bytesBehindFirst(it) > LONG_QUEUE_BYTES)
+        .max(Comparator.comparingLong(Queues::bytesBehindFirst))
         .ifPresent(queue -> {
           // Its first step may be at the bank.
           delay(queue, 1);
@@ -229,13 +253,18 @@ final class Queues {
         });
   }
 
+  private static long bytesBehindFirst(JobQueue queue) {
+    return queue.bytes - bytesOf(queue.steps.element());
+  }
+
   private void delay(JobQueue queue, int keptSteps) {
     if (queue.source == Source.LEDGER) {
       queue.lastStep = queue.steps.getLast().getStep();
       queue.steps.forEach(step -> forget(queue, step));
       queue.source = Source.DELAYED;
-      queue.steps.forEach(step -> otherBytes += bytesOf(step));
-      delayedJobs++;
+      queue.steps.forEach(step -> count(queue, step));
+      queue.waitsSinceMs = queue.steps.element().getTimeMs();
+      delayedSinceMs.add(queue.waitsSinceMs);
     }
     queue.nextStep = queue.steps.element().getStep() + keptSteps;
     queue.readLimit = 1;
@@ -274,6 +303,11 @@ final class Queues {
     queue.isBusy = true;
     if (!queue.steps.isEmpty()) {
       toPost.add(queue);
+      if (queue.source == Source.DELAYED) {
+        delayedSinceMs.remove(queue.waitsSinceMs);
+        queue.waitsSinceMs = queue.steps.element().getTimeMs();
+        delayedSinceMs.add(queue.waitsSinceMs);
+      }
     } else if (queue.source == Source.RELEASED) {
       released.remove(queue.job);
     } else if (queue.source == Source.LEDGER) {
@@ -282,13 +316,18 @@ final class Queues {
       toRead.add(queue);
     } else {
       byJob.remove(queue.job);
-      delayedJobs--;
+      delayedSinceMs.remove(queue.waitsSinceMs);
       notes.add(DelayedJob.newBuilder().setJob(queue.job).build());
     }
   }
 
   private void push(JobQueue queue, Payment step) {
     queue.steps.add(step);
+    count(queue, step);
+  }
+
+  private void count(JobQueue queue, Payment step) {
+    queue.bytes += bytesOf(step);
     if (queue.source == Source.LEDGER) {
       ledgerBytes += bytesOf(step);
     } else {
@@ -297,6 +336,7 @@ final class Queues {
   }
 
   private void forget(JobQueue queue, Payment step) {
+    queue.bytes -= bytesOf(step);
     if (queue.source == Source.LEDGER) {
       ledgerBytes -= bytesOf(step);
       unanswered.remove(step.getSequence());

@@ -16,7 +16,7 @@ final class Turn {
   private static final int NOTE_EVERY_MS = 200;
   private static final int HEARTBEAT_MS = 500;
 
-  /** A copy that cannot connect for so long lets another try. */
+  /** A copy that cannot connect, or is not let in, for so long lets another try. */
   private static final int UNREACHABLE_MS = 30_000;
 
   /** Only a note's reply says that a turn is lost, so one whose notes fail for so long ends. */
@@ -41,14 +41,20 @@ final class Turn {
   private boolean isLeaving;
   private boolean isOver;
 
-  Turn(Shard shard, Bank bank, LongSupplier clockMs, DeliverReply claimed) {
+  Turn(
+      Shard shard,
+      Bank bank,
+      Pace pace,
+      LongSupplier clockMs,
+      double memoryShare,
+      DeliverReply claimed) {
     this.shard = shard;
     this.clockMs = clockMs;
     this.id = claimed.getTurn();
     notes = new Notes(claimed.getThrough());
-    queues = new Queues(notes, claimed.getThrough());
+    queues = new Queues(notes, claimed.getThrough(), memoryShare);
     reader = new Reader(this::call, id, queues, clockMs);
-    poster = new Poster(bank, queues, clockMs, this::advance);
+    poster = new Poster(bank, pace, queues, clockMs, this::advance);
     notedMs = clockMs.getAsLong();
     reader.onReleasedSteps(claimed.getReleasedSteps());
   }
@@ -85,6 +91,7 @@ final class Turn {
     boolean leaves = isLeaving && poster.isIdle() && notes.isOnlyOneLeft(queues.through());
     Note.Builder note =
         notes.oldest().toBuilder().setTurn(id).setSerial(serial).setProblem(poster.problem());
+    note.setOldestDelayedMs(queues.oldestDelayedMs());
     call(
         Request.newBuilder()
             .setDeliver(DeliverRequest.newBuilder().setNote(note.setLeaves(leaves))),

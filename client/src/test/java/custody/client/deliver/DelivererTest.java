@@ -1,5 +1,6 @@
 package custody.client.deliver;
 
+import static java.util.stream.Collectors.toSet;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import custody.api.DelayedJob;
@@ -12,18 +13,22 @@ import custody.api.Refusal;
 import custody.api.Reply;
 import custody.api.Request;
 import custody.api.Texts;
-import custody.knownbug.KnownBug;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.ToIntFunction;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Volumes that the simulator would take too long over. Its {@code DeliveryTest} has the faults. */
 class DelivererTest implements Shard, Bank {
@@ -40,8 +45,16 @@ class DelivererTest implements Shard, Bank {
   private final Set<String> hanging = new HashSet<>();
   private final TreeMap<Long, List<Runnable>> events = new TreeMap<>();
   private long nowMs;
-  private final Deliverer deliverer = new Deliverer(this, this, () -> nowMs, 1);
+  private Deliverer deliverer = new Deliverer(this, this, () -> nowMs, 1, Long.MAX_VALUE);
   private Function<Line, Answer> bank = _ -> PAID;
+
+  /** What comes of a request before the bank looks at it, if anything. */
+  private Function<List<Line>, @Nullable Result> gateway = _ -> null;
+
+  private ToIntFunction<List<Line>> extraMs = _ -> 0;
+  private final Set<String> everDelayed = new HashSet<>();
+  private int requests;
+  private int closedRequests;
   private boolean answersWith500;
   private boolean isDown;
   private int bankMs = 10;
@@ -182,7 +195,6 @@ class DelivererTest implements Shard, Bank {
   }
 
   @Test
-  @KnownBug(value = "hanging-payees-hold-up-other-jobs", failsWith = "sound jobs a minute behind")
   void paymentsThatHangDelayNoOtherJob() {
     IntStream.range(0, 200).forEach(i -> hanging.add("job-" + 10 * i));
 
@@ -198,7 +210,6 @@ class DelivererTest implements Shard, Bank {
   }
 
   @Test
-  @KnownBug(value = "payrolls-hold-up-delivery-of-other-jobs", failsWith = "the other job's steps")
   void norDoAFewJobsWithBigSteps() {
     bankMsPerPayment = 1;
     // The sink limits a page's bytes too.
@@ -214,6 +225,136 @@ class DelivererTest implements Shard, Bank {
     run(60_000);
 
     assertThat(paidSteps.getOrDefault("other", 0L)).as("the other job's steps").isOne();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"20, 20, 1000", "20, 20, 0", "20, 1, 0", "2, 2, 1000", "2, 1, 0", "1.5, 1, 0"})
+  void aRateLimitBlamesNoJobAndDeliveryCatchesUp(double perSecond, int burst, int waitMs) {
+    var limit = limit(perSecond, burst, waitMs);
+    gateway = limit;
+    play(20, 400, 5000);
+    gateway = _ -> new Busy("503", 0);
+    play(20, 400, 5000);
+
+    gateway = limit;
+    play(90, 400, 5000);
+
+    assertThat(ledger.size() - paid).as("payments behind").isLessThan(2000);
+    assertThat(everDelayed).isEmpty();
+  }
+
+  @Test
+  void batchesGrowAgainAfterALongSearchForNothing() {
+    answersWith500 = true;
+    play(300, 100, 20_000);
+
+    answersWith500 = false;
+    gateway = limit(5, 5, 1000);
+    play(90, 100, 20_000);
+
+    assertThat(ledger.size() - paid).as("payments behind").isLessThan(500);
+  }
+
+  /** A token bucket. */
+  private Function<List<Line>, @Nullable Result> limit(double perSecond, int burst, int waitMs) {
+    double[] emptyAtMs = {-1e9};
+    return _ -> {
+      double nextMs = Math.max(emptyAtMs[0], nowMs - burst * 1000 / perSecond) + 1000 / perSecond;
+      if (nextMs > nowMs + 0.001) {
+        return new Busy("429", waitMs);
+      }
+      emptyAtMs[0] = nextMs;
+      return null;
+    };
+  }
+
+  @Test
+  void norDoesABankThatRefusesAtRandom() {
+    var random = new Random(1);
+    gateway = _ -> random.nextInt(100) < 30 ? new Busy("503", 0) : null;
+    play(120, 1000, 5000);
+
+    assertThat(ledger.size() - paid).as("payments behind").isLessThan(5000);
+    assertThat(everDelayed).isEmpty();
+  }
+
+  @Test
+  void aBankThatQueuesRequestsGetsFewerAndLargerOnes() {
+    long[] freeAtMs = {0};
+    extraMs = _ -> (int) ((freeAtMs[0] = Math.max(freeAtMs[0], nowMs) + 50) - nowMs);
+    for (int ms = 0; ms < 60_000; ms += 2) {
+      pay("job-" + ledger.size() % 500, 1);
+      run(2);
+    }
+
+    assertThat(ledger.size() - paid).as("payments behind").isLessThan(1000);
+  }
+
+  @Test
+  void nothingIsPostedUntilRetryAfterEvenInTheNextTurn() {
+    gateway = _ -> new Busy("503", 60_000);
+    pay("rent", 1);
+    run(1000);
+    gateway = _ -> null;
+    refusesNotes = true;
+    play(40, 10, 10);
+    refusesNotes = false;
+    play(18, 10, 10);
+    assertThat(claims).isEqualTo(2);
+    assertThat(requests).isOne();
+
+    run(5000);
+    assertAllIsPaid();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true, 1", "false, 1", "true, 50"})
+  void aPaymentThatMakesTheBankRefuseRequestsDelaysOnlyItsJob(boolean isBusy, int jobs) {
+    var odd = IntStream.range(0, jobs).mapToObj(i -> "job-" + 20 * i).collect(toSet());
+    Result refusal = isBusy ? new Busy("503", 0) : new Unreachable("403");
+    gateway =
+        it -> it.stream().anyMatch(line -> odd.contains(line.step().getJob())) ? refusal : null;
+    play(180, 100, 1000);
+
+    assertThat(delayed).isEqualTo(odd);
+    assertThat(byJob.keySet())
+        .allMatch(job -> odd.contains(job) || paidSteps.getOrDefault(job, 0L) >= 17);
+    assertThat(turnsLeft).isZero();
+  }
+
+  @Test
+  void aStepThatIsTooLargeForTheBankIsPostedInParts() {
+    gateway = it -> it.size() > 100 ? new TooLarge("413") : null;
+    for (int step = 0; step < 5; step++) {
+      pay("payroll", 1000);
+      play(1, 500, 500);
+    }
+    run(5000);
+
+    assertAllIsPaid();
+    assertThat(everDelayed).isEmpty();
+  }
+
+  @Test
+  void aBankThatIsOnlySlowForSomePayeesIsAskedNothingTwice() {
+    extraMs = it -> it.stream().anyMatch(line -> line.step().getJob().endsWith("00")) ? 4000 : 0;
+    play(60, 50, 1000);
+    run(10_000);
+
+    assertAllIsPaid();
+    assertThat(closedRequests).isZero();
+  }
+
+  @Test
+  void manyShardsShareTheMemory() {
+    deliverer = new Deliverer(this, this, () -> nowMs, 1, 8 << 20);
+    gateway = _ -> new Busy("503", 0);
+    play(60, 1000, 20_000);
+    assertThat(deliverer.bytes()).isLessThan(10 << 20);
+
+    gateway = _ -> null;
+    run(20_000);
+    assertAllIsPaid();
   }
 
   private void assertAllIsPaid() {
@@ -286,6 +427,7 @@ class DelivererTest implements Shard, Bank {
       turnsLeft += note.getLeaves() ? 1 : 0;
       through = Math.max(through, note.getThrough());
       for (DelayedJob job : note.getDelayedList()) {
+        everDelayed.add(job.getJob());
         var _ = job.getStep() > 0 ? delayed.add(job.getJob()) : delayed.remove(job.getJob());
       }
       reply.getDeliverBuilder().setTurn(1).setThrough(through);
@@ -299,8 +441,19 @@ class DelivererTest implements Shard, Bank {
   }
 
   @Override
-  public void post(List<Line> payments, Consumer<Result> done) {
+  public Runnable post(List<Line> payments, Consumer<Result> done) {
     assertThat(payments).hasSizeBetween(1, 1000);
+    requests++;
+    Result refusal = gateway.apply(payments);
+    if (refusal == null) {
+      answer(payments, done);
+    } else {
+      after(bankMs, () -> done.accept(refusal));
+    }
+    return () -> closedRequests++;
+  }
+
+  private void answer(List<Line> payments, Consumer<Result> done) {
     if (answersWith500 || isDown) {
       after(bankMs, () -> done.accept(isDown ? new Unreachable("down") : new Failed("500")));
       return;
@@ -319,6 +472,8 @@ class DelivererTest implements Shard, Bank {
             .isEqualTo(line.step().getStep());
       }
     }
-    after(bankMs + bankMsPerPayment * payments.size(), () -> done.accept(new Answered(answers)));
+    after(
+        bankMs + bankMsPerPayment * payments.size() + extraMs.applyAsInt(payments),
+        () -> done.accept(new Answered(answers)));
   }
 }

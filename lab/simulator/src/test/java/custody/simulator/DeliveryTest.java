@@ -8,6 +8,7 @@ import custody.api.AnswerForJob;
 import custody.api.BankAnswer;
 import custody.api.Caller;
 import custody.api.DelayedJob;
+import custody.api.DeliveryInfo;
 import custody.api.DismissAnswersRequest;
 import custody.api.Effect;
 import custody.api.ListAnswersRequest;
@@ -61,7 +62,7 @@ final class DeliveryTest extends Script {
 
   static LongStream seeds() {
     long from = Long.getLong("delivery.from", 1);
-    return LongStream.range(from, from + Long.getLong("delivery.seeds", 12));
+    return LongStream.range(from, from + Long.getLong("delivery.seeds", 15));
   }
 
   @ParameterizedTest
@@ -72,6 +73,7 @@ final class DeliveryTest extends Script {
     bank.rejectedPercent = 20;
     bank.retriedPercent = random.nextInt(30);
     bank.unansweredPercent = random.nextInt(10);
+    bank.busyPercent = seed > 12 ? (int) (seed % 3) * 15 : 0;
     List<String> jobs = new ArrayList<>(createJobs(z3, "eu", 4, 300));
     jobs.add(LIVE);
     begin();
@@ -80,7 +82,7 @@ final class DeliveryTest extends Script {
       harm(random, jobs.get(random.nextInt(jobs.size())));
       world.time.runFor(random.nextInt(4000));
     }
-    bank.retriedPercent = bank.unansweredPercent = 0;
+    bank.retriedPercent = bank.unansweredPercent = bank.busyPercent = 0;
     checkAllIsDelivered();
     assertThat(heard()).isNotEmpty();
   }
@@ -137,7 +139,13 @@ final class DeliveryTest extends Script {
     seconds(5);
     for (int i = 0; i < 60; i++) {
       seconds(1);
-      assertThat(info().getDelivery().getLagMs()).isLessThan(1000);
+      DeliveryInfo delivery = info().getDelivery();
+      List<Payment> ledger = ledger();
+      long newestMs = ledger.getLast().getTimeMs();
+      assertThat(ledger.subList((int) delivery.getThrough(), ledger.size()))
+          .allMatch(it -> it.getTimeMs() > newestMs - 900);
+      assertThat(delivery.getDelayedJobs()).isOne();
+      assertThat(delivery.getLagMs()).as("with the delayed job").isGreaterThan(25_000 + 1000L * i);
       assertThat(copies.getFirst().rules.bytes()).isLessThan(50_000);
     }
     assertThat(bank.count(JOB)).isZero();

@@ -35,6 +35,7 @@ final class SimulatedBank {
   int rejectedPercent;
   int retriedPercent;
   int unansweredPercent;
+  int busyPercent;
   int answerMs = 5;
   int requests;
   int repeats;
@@ -57,6 +58,8 @@ final class SimulatedBank {
     requests++;
     if (isDown) {
       time.after(1, () -> done.accept(new Bank.Unreachable("down")));
+    } else if (busyPercent > 0 && random.nextInt(100) < busyPercent) {
+      time.after(answerMs, () -> done.accept(new Bank.Busy("429", 1000L * random.nextInt(2))));
     } else if (payments.stream().anyMatch(it -> poisonous.contains(it.step().getJob()))) {
       time.after(answerMs, () -> done.accept(new Bank.Failed("500")));
     } else if (payments.stream().anyMatch(it -> hanging.contains(it.step().getJob()))) {

@@ -30,7 +30,7 @@ final class SimulatedDeliverer implements Shard, Bank {
     this.sink = sink;
     this.bank = bank;
     loop = new Loop(world.time, () -> {});
-    rules = new Deliverer(this, this, world.time::nowMs, copy);
+    rules = new Deliverer(this, this, world.time::nowMs, copy, Long.MAX_VALUE);
     world.time.after(0, this::tick);
   }
 
@@ -69,12 +69,14 @@ final class SimulatedDeliverer implements Shard, Bank {
   }
 
   @Override
-  public void post(List<Line> payments, Consumer<Result> done) {
+  public Runnable post(List<Line> payments, Consumer<Result> done) {
     Consumer<Result> onLoop = result -> loop.run(() -> done.accept(result));
     if (isCutFromBank) {
       world.time.after(1, () -> onLoop.accept(new Unreachable("cut")));
     } else {
       bank.post(payments, onLoop);
     }
+    // The bank may still pay a request whose connection is closed.
+    return () -> {};
   }
 }

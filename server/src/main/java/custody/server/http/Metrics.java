@@ -355,11 +355,11 @@ final class Metrics {
       DeliveryInfo delivery = sink.getDelivery();
       out.gauge(
           "sink_delivery_lag_seconds",
-          "The age of the oldest payment that the bank has not answered, apart from delayed jobs'.",
+          "The age of the oldest payment that the bank has not answered, even a delayed job's.",
           delivery.getLagMs() / 1000.0);
       out.gauge(
           "sink_delivery_lag_payments",
-          "Steps paid since that one, and with it.",
+          "Steps from the first that the bank has not answered, leaving out delayed jobs' earlier ones.",
           Math.max(0, sink.getPayments() - delivery.getThrough()));
       out.gauge(
           "sink_delivery_delayed_jobs",

@@ -53,6 +53,7 @@ public final class DeliveryHandler {
   private long serial;
   private long heardMs;
   private String problem = "";
+  private long oldestDelayedMs;
 
   /**
    * @param random keeps this leader's turns apart from any other's
@@ -147,8 +148,11 @@ public final class DeliveryHandler {
     check(note);
     serial = note.getSerial();
     problem = note.getProblem();
+    oldestDelayedMs = note.getOldestDelayedMs();
     if (note.getThrough() > 0 || countItems(note) > 0) {
-      submit(request, answer);
+      Request.Builder logged = request.toBuilder();
+      logged.getDeliverBuilder().getNoteBuilder().clearOldestDelayedMs();
+      submit(logged.build(), answer);
     } else {
       answer.send(Reply.newBuilder().setDeliver(delivery.progress().setTurn(turn)));
     }
@@ -243,8 +247,12 @@ public final class DeliveryHandler {
     sink.setKeptAnswers(state.ledger().inboxes().answers().countKept());
     if (delivery.hasBegun()) {
       DeliveryInfo.Builder info = delivery.describe();
+      long delayedMs =
+          info.getDelayedJobs() > 0 && oldestDelayedMs > 0
+              ? calendar.estimateMs() - oldestDelayedMs
+              : 0;
       sink.setDelivery(
-          info.setLagMs(ageMs(info.getThrough() + 1))
+          info.setLagMs(Math.max(ageMs(info.getThrough() + 1), delayedMs))
               .setSilentMs(host.monotonicMs() - heardMs)
               .setProblem(problem));
     }
