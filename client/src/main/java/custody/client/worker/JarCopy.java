@@ -3,6 +3,7 @@ package custody.client.worker;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Comparator.comparing;
 
+import com.google.common.base.CharMatcher;
 import com.google.common.base.Splitter;
 import com.google.common.hash.HashCode;
 import com.google.common.hash.Hasher;
@@ -15,8 +16,10 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
+import java.net.URI;
 import java.nio.file.FileVisitOption;
 import java.nio.file.Files;
+import java.nio.file.InvalidPathException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Objects;
@@ -46,6 +49,9 @@ final class JarCopy {
           Name.IMPLEMENTATION_TITLE,
           Name.IMPLEMENTATION_VERSION,
           Name.IMPLEMENTATION_VENDOR);
+
+  /** The entry of a folder itself. */
+  private static final String ROOT = "./";
 
   final Path original;
 
@@ -104,10 +110,14 @@ final class JarCopy {
   private static void pack(Path folder, OutputStream out) throws IOException {
     try (var zip = new ZipOutputStream(new BufferedOutputStream(out));
         Stream<Path> files = Files.walk(folder, FileVisitOption.FOLLOW_LINKS)) {
-      for (Path file : files.filter(Files::isRegularFile).toList()) {
+      for (Path file : files.toList()) {
         String name = folder.relativize(file).toString().replace(File.separatorChar, '/');
         // Kubernetes keeps a mounted folder's files in a dated one, whose name starts with "..".
-        if (!name.startsWith("..") && !name.equalsIgnoreCase(JarFile.MANIFEST_NAME)) {
+        if (name.startsWith("..") || name.equalsIgnoreCase(JarFile.MANIFEST_NAME)) {
+          continue;
+        } else if (Files.isDirectory(file)) {
+          zip.putNextEntry(new ZipEntry(name.isEmpty() ? ROOT : name + "/"));
+        } else if (Files.isRegularFile(file)) {
           zip.putNextEntry(new ZipEntry(name));
           Files.copy(file, zip);
         }
@@ -128,14 +138,10 @@ final class JarCopy {
         .filter(all::containsKey)
         .forEach(name -> manifest.getMainAttributes().put(name, all.get(name)));
     libraries =
-        Splitter.on(' ')
+        Splitter.on(CharMatcher.whitespace())
             .omitEmptyStrings()
             .splitToStream(Objects.requireNonNullElse(all.getValue(Name.CLASS_PATH), ""))
-            .map(original.toUri()::resolve)
-            .filter(it -> "file".equals(it.getScheme()))
-            // As for Java, only a name that ends with a slash is a folder's.
-            .filter(it -> it.getPath().endsWith("/") == Files.isDirectory(Path.of(it)))
-            .map(Path::of)
+            .flatMap(name -> libraryAt(name, original))
             .toList();
     Hasher present = Hashing.sha256().newHasher().putBoolean(file.isMultiRelease());
     Hasher former = Hashing.sha256().newHasher();
@@ -149,6 +155,25 @@ final class JarCopy {
     }
     hash = present.hash().toString();
     formerHash = former.hash().toString();
+  }
+
+  /** Java takes any text for a URL, and only one that ends with a slash for a folder's. */
+  private static Stream<Path> libraryAt(String name, Path jar) {
+    Stream<Path> path;
+    try {
+      URI place = jar.toUri().resolve(name);
+      path = "file".equals(place.getScheme()) ? Stream.of(Path.of(place)) : Stream.empty();
+      name = place.toString();
+    } catch (IllegalArgumentException _) {
+      path = Stream.of(jar.toAbsolutePath().resolveSibling(name));
+    }
+    boolean isFolder = name.endsWith("/");
+    return path.filter(it -> Files.isDirectory(it) == isFolder);
+  }
+
+  /** A folder comes before what it holds. */
+  List<JarEntry> entriesAsPacked() {
+    return file.stream().toList();
   }
 
   /** In order of name, with those for every release of Java. */
@@ -172,7 +197,18 @@ final class JarCopy {
 
   /** The entry that this release of Java takes for the name. */
   @Nullable JarEntry find(String name) {
-    return file.getJarEntry(name);
+    if (!isFolder) {
+      return file.getJarEntry(name);
+    }
+    // A folder's files also go by such names as "./a" and "b/../a".
+    Path folder = original.normalize();
+    try {
+      Path wanted = folder.resolve(name).normalize();
+      String plain = folder.relativize(wanted).toString().replace(File.separatorChar, '/');
+      return file.getJarEntry(plain.isEmpty() ? ROOT : plain);
+    } catch (InvalidPathException _) {
+      return null;
+    }
   }
 
   InputStream open(JarEntry entry) throws IOException {

@@ -10,7 +10,10 @@ import com.google.common.hash.Hashing;
 import com.google.common.io.MoreFiles;
 import java.io.File;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.net.MalformedURLException;
+import java.net.URI;
+import java.net.URISyntaxException;
 import java.net.URL;
 import java.net.URLClassLoader;
 import java.nio.file.Files;
@@ -20,6 +23,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Enumeration;
 import java.util.List;
+import java.util.function.Supplier;
 import java.util.jar.JarEntry;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -135,9 +139,10 @@ final class JobLoader extends URLClassLoader {
   @Override
   public @Nullable URL findResource(String name) {
     JarCopy jar = firstHaving(name);
-    URL found = jar == null ? super.findResource(name) : JarUrls.of(jar, name);
+    URL found = jar == null ? super.findResource(name) : urlOf(jar, name);
     if (found == null) {
       refuseIfBeside(name);
+      refuseIfListed(name);
     }
     return found;
   }
@@ -150,9 +155,66 @@ final class JobLoader extends URLClassLoader {
     if (having.isEmpty()) {
       refuseIfBeside(name);
     }
-    var found = new ArrayList<>(having.stream().map(jar -> JarUrls.of(jar, name)).toList());
+    refuseIfListed(name);
+    var found = new ArrayList<>(having.stream().map(jar -> urlOf(jar, name)).toList());
     super.findResources(name).asIterator().forEachRemaining(found::add);
     return Collections.enumeration(found);
+  }
+
+  /** Code that scans a class path goes by these. */
+  @Override
+  public URL[] getURLs() {
+    refuseIfInFolderOf(path.jars(), "", List.of());
+    refuseIfLeftOutUnder("");
+    Stream<URL> build =
+        path.jars().stream().map(it -> it.isFolder ? urlOf(it, "") : named(() -> NamedCopies.of(it)));
+    return Stream.concat(build, Stream.of(super.getURLs())).toArray(URL[]::new);
+  }
+
+  /** What a job may want to list or to open as a file gets an ordinary URL. */
+  private URL urlOf(JarCopy jar, String name) {
+    JarEntry entry = requireNonNull(jar.find(name));
+    if (jar.isFolder) {
+      return named(() -> NamedCopies.of(jar, entry));
+    } else if (!entry.isDirectory()) {
+      return JarUrls.of(jar, name);
+    }
+    try {
+      String inside = new URI(null, null, "/" + name, null).getRawPath();
+      return new URI("jar:" + named(() -> NamedCopies.of(jar)) + "!" + inside).toURL();
+    } catch (URISyntaxException | MalformedURLException e) {
+      throw new IllegalArgumentException(e);
+    }
+  }
+
+  private URL named(Supplier<Path> copy) {
+    try {
+      return url(copy.get());
+    } catch (UncheckedIOException e) {
+      refusal = "the worker cannot copy the job's files to its temporary folder: " + e.getCause();
+      throw new LinkageError(refusal, e);
+    }
+  }
+
+  /** A job that asks for a folder may list it. */
+  private void refuseIfListed(String name) {
+    if (leftOut().map(jar -> jar.find(name)).anyMatch(it -> it != null && it.isDirectory())) {
+      refuseIfLeftOutUnder(name.isEmpty() || name.endsWith("/") ? name : name + "/");
+    }
+  }
+
+  private void refuseIfLeftOutUnder(String folder) {
+    leftOut()
+        .forEach(jar ->
+            jar.names()
+                .filter(it -> it.startsWith(folder) && jar.hasFile(it) && path.having(it).isEmpty())
+                .filter(it -> !JobPath.isNote(it))
+                .findFirst()
+                .ifPresent(it -> refuse("a list that would have " + it, jar.original)));
+  }
+
+  private Stream<JarCopy> leftOut() {
+    return Stream.concat(path.otherKinds().stream(), path.otherVersions().stream());
   }
 
   private @Nullable JarCopy firstHaving(String name) {
@@ -183,7 +245,9 @@ final class JobLoader extends URLClassLoader {
     for (Path folder : jars.stream().flatMap(jar -> folders.get(jar).stream()).toList()) {
       var file = new File(folder.toFile(), name);
       try {
-        if (file.isFile()) {
+        if (file.isDirectory()) {
+          refuse("the folder \"" + name + "\"", folder);
+        } else if (file.isFile()) {
           HashCode contents = MoreFiles.asByteSource(file.toPath()).hash(Hashing.sha256());
           refuseUnlessServed(name, folder, contents, served);
         }
@@ -198,10 +262,14 @@ final class JobLoader extends URLClassLoader {
     if (!JobPath.isNote(name)
         && !name.equals(Jobs.SERVICE_FILE)
         && served.stream().noneMatch(jar -> jar.hashOf(name).equals(contents))) {
-      refusal =
-          "the job asked for %s, which is in %s, outside its build: move that file to the job's jar or to a library, or run the job on a worker that lacks it"
-              .formatted(name, place);
-      throw new LinkageError(refusal);
+      refuse(name, place);
     }
+  }
+
+  private void refuse(String what, Path place) {
+    refusal =
+        "the job asked for %s, which is in %s, outside its build: move that file to the job's jar or to a library, or run the job on a worker that lacks it"
+            .formatted(what, place);
+    throw new LinkageError(refusal);
   }
 }

@@ -7,6 +7,8 @@ import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import custody.api.Start;
 import java.io.IOException;
+import java.net.URL;
+import java.net.URLClassLoader;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -17,6 +19,8 @@ import java.util.spi.ToolProvider;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(60)
 class JobLoaderTest {
@@ -189,12 +193,79 @@ class JobLoaderTest {
   void aClassPathMayNameAFileThatIsNoJar() throws Exception {
     Path card = jarThatPays("1");
     Files.writeString(directory.resolve("parent.pom"), "<project/>");
-    Path manifest = Files.writeString(directory.resolve("manifest"), "Class-Path: parent.pom\n");
+    Path manifest = Files.writeString(directory.resolve("manifest"), "Class-Path: parent.pom lib\\a.jar ${b}\n");
     run("jar", "ufm", card.toString(), manifest.toString());
 
     assertThat(amountOf(Jobs.load(List.of(card)).getFirst())).isOne();
     assertThatThrownBy(() -> Jobs.load(List.of(card, directory.resolve("parent.pom"))))
         .hasMessageContaining("parent.pom as a jar");
+  }
+
+  /** Each expression is compared with what an ordinary class loader makes of it. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "Read.scanned()",
+        "Read.inJar(\"rules\")",
+        "Read.size(\"./fee.txt\")",
+        "Read.size(\"fees/../fee.txt\")",
+        "Read.size(\"fees\")",
+        "Read.size(\"\")",
+        "Read.asFile(\"fee.txt\").length()",
+        "Read.asFile(\"fees/\").list().length"
+      })
+  void aJobCanListItsJarsAndFolders(String expression) throws Exception {
+    Files.createDirectories(directory.resolve("conf/fees"));
+    Files.writeString(directory.resolve("conf/fee.txt"), "100");
+    Files.writeString(directory.resolve("conf/fees/2027.txt"), "1000");
+    Path card = jarThatReads(expression);
+    Path manifest = Files.writeString(directory.resolve("manifest"), "Class-Path: conf/\n");
+    run("jar", "ufm", card.toString(), manifest.toString());
+    long ordinary;
+    try (var loader = new URLClassLoader(new URL[] {card.toUri().toURL()})) {
+      ordinary = amountOf((Job) loader.loadClass(name).getConstructor().newInstance());
+    }
+    Job job = Jobs.load(List.of(card)).getFirst();
+
+    MoreFiles.deleteRecursively(directory.resolve("conf"), RecursiveDeleteOption.ALLOW_INSECURE);
+    Files.delete(card);
+
+    assertThat(amountOf(job)).isEqualTo(ordinary).isGreaterThan(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"Read.scanned()", "Read.inJar(\"rules\")"})
+  void butFailsIfAnotherJobsJarWouldAddToTheList(String expression) throws Exception {
+    Path card = jarThatReads(expression);
+    name = "Wire";
+    write("rules/wire.txt", "");
+
+    assertThat(resultOf(Jobs.load(List.of(card, jarThatPays("1"))).getFirst()).toString())
+        .contains("Wire.jar", "outside its build");
+  }
+
+  private Path jarThatReads(String expression) throws IOException {
+    write("rules/a.txt", "");
+    write(
+        "Read.java",
+        """
+        class Read {
+          static final ClassLoader LOADER = Read.class.getClassLoader();
+          static long scanned() throws Exception {
+            return com.google.common.reflect.ClassPath.from(LOADER).getResources().stream()
+                .filter(it -> it.getResourceName().startsWith("rules/")).count();
+          }
+          static long inJar(String folder) throws Exception {
+            return LOADER.getResources(folder).nextElement().openConnection() instanceof java.net.JarURLConnection jar
+                ? jar.getJarFile().stream().filter(it -> it.getName().startsWith(folder)).count() : 0;
+          }
+          static long size(String name) throws Exception {
+            try (var in = LOADER.getResourceAsStream(name)) { return in == null ? 0 : in.readAllBytes().length; }
+          }
+          static java.io.File asFile(String name) { return new java.io.File(LOADER.getResource(name).getPath()); }
+        }
+        """);
+    return jarThatPays("1 + " + expression);
   }
 
   /** It has the files that were written since the last one. */
@@ -240,7 +311,7 @@ class JobLoaderTest {
         public class %1$s implements Job {
           public String kind() { return "%1$s"; }
           public int version() { return %3$d; }
-          public Step step(com.google.protobuf.ByteString state, long number) {
+          public Step step(com.google.protobuf.ByteString state, long number) throws Exception {
             return new Step.Finish(java.util.List.of(custody.api.Effect.newBuilder()
                 .setPayer("a").setPayee("b").setCurrency("EUR").setAmount(%2$s).build()));
           }
