@@ -24,6 +24,7 @@ import java.util.Collections;
 import java.util.Enumeration;
 import java.util.List;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import java.util.jar.JarEntry;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -51,6 +52,7 @@ final class JobLoader extends URLClassLoader {
   final Fingerprints fingerprints;
 
   private final JobPath path;
+  private final UnaryOperator<byte[]> rewriting;
 
   /** By each jar of the build, the folders that its manifest names and that were not copied. */
   private final ListMultimap<JarCopy, Path> folders = ArrayListMultimap.create();
@@ -59,15 +61,25 @@ final class JobLoader extends URLClassLoader {
   private volatile @Nullable String refusal;
 
   JobLoader(JobPath path) {
+    this(path, Fingerprints.of(path), UnaryOperator.identity());
+  }
+
+  private JobLoader(JobPath path, Fingerprints fingerprints, UnaryOperator<byte[]> rewriting) {
     super("jobs", urls(workersLibraries()), getPlatformClassLoader());
     this.path = path;
-    this.fingerprints = Fingerprints.of(path);
+    this.fingerprints = fingerprints;
+    this.rewriting = rewriting;
     List<Path> copied = path.jars().stream().map(jar -> jar.original).toList();
     for (JarCopy jar : path.jars()) {
       jar.libraries.stream()
           .filter(it -> Files.isDirectory(it) && !copied.contains(it.normalize()))
           .forEach(folder -> folders.put(jar, folder));
     }
+  }
+
+  /** See {@link QueryCode}. */
+  JobLoader copyForQueries() {
+    return new JobLoader(path, fingerprints, StopChecks::addedTo);
   }
 
   /**
@@ -123,7 +135,7 @@ final class JobLoader extends URLClassLoader {
       return super.findClass(name);
     }
     JarEntry entry = requireNonNull(jar.find(fileOf(name)));
-    byte[] bytes = jar.read(entry);
+    byte[] bytes = rewriting.apply(jar.read(entry));
     definePackageOf(name, jar);
     var source = new CodeSource(url(jar.original), entry.getCodeSigners());
     return defineClass(name, bytes, 0, bytes.length, source);

@@ -1,6 +1,7 @@
 package custody.client.worker;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -9,6 +10,8 @@ import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.ScheduledExecutorService;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -16,7 +19,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * J5: computes queries on a few threads of their own, so that no number of them holds up a step.
  *
- * <p>Java cannot end a thread, so a query that hangs keeps its thread, and callers repeat it. One
+ * <p>A query of a job's jars is stopped if it fills the heap, or computes for too long. But Java cannot end a thread, so one that hangs in any other code keeps its thread, and callers repeat it. One
  * job's query and one question therefore get only a share of the threads. Only the worker's thread
  * calls this.
  */
@@ -29,6 +32,11 @@ final class QueryRunner implements AutoCloseable {
   /** The callers of any more are told to ask again. */
   private static final int MOST_WAITING = 1024;
 
+  private static final int WATCH_EVERY_MS = 10;
+
+  private static final String RUNAWAY =
+      "the query was stopped, since it was filling the worker's heap: fix it, or ask for less";
+
   private static final class Call {
     final Task task;
     final Job job;
@@ -37,19 +45,29 @@ final class QueryRunner implements AutoCloseable {
     volatile @Nullable Computed result;
 
     /** Guarded by this, so that no interrupt reaches the thread's next query. */
-    private @Nullable Thread thread;
+    private @Nullable QueryThread thread;
+
+    volatile @Nullable String stopped;
+
+    /** Loading may take longer than one query has, and the next can then use it. */
+    volatile boolean isLoaded;
 
     Call(Task task, Job job) {
       this.task = task;
       this.job = job;
     }
 
-    synchronized void setThread(@Nullable Thread computing) {
+    synchronized void setThread(@Nullable QueryThread computing) {
+      if (thread != null) {
+        thread.stopped = null;
+      }
       thread = computing;
     }
 
-    synchronized void interrupt() {
-      if (thread != null) {
+    synchronized void stop(String why) {
+      if (thread != null && stopped == null) {
+        stopped = why;
+        thread.stopped = why;
         thread.interrupt();
       }
     }
@@ -63,8 +81,11 @@ final class QueryRunner implements AutoCloseable {
     }
   }
 
-  private final ExecutorService pool =
-      Executors.newCachedThreadPool(Thread.ofPlatform().daemon().name("query-", 1).factory());
+  private final ExecutorService pool = Executors.newCachedThreadPool(QueryThread::new);
+  private final ScheduledExecutorService watch =
+      Executors.newSingleThreadScheduledExecutor(
+          Thread.ofPlatform().daemon().name("query-watch").factory());
+  private final QueryCode code = new QueryCode();
   private final Queue<Call> waiting = new ArrayDeque<>();
   private final List<Call> running = new ArrayList<>();
   private final long timeoutMs;
@@ -102,6 +123,7 @@ final class QueryRunner implements AutoCloseable {
   @Override
   public void close() {
     pool.shutdownNow();
+    watch.shutdownNow();
   }
 
   private boolean isOver(Call call, long nowMs) {
@@ -110,11 +132,13 @@ final class QueryRunner implements AutoCloseable {
       onComputed.accept(result);
     } else if (!call.isHung && nowMs - call.startedMs >= timeoutMs) {
       call.isHung = true;
-      call.interrupt();
       fail(
           call,
           "the query hung for %d ms: fix it, or raise the worker's step_timeout_ms"
               .formatted(timeoutMs));
+    }
+    if (call.isHung && call.isLoaded) {
+      call.stop("the query hung");
     }
     return result != null;
   }
@@ -160,17 +184,51 @@ final class QueryRunner implements AutoCloseable {
   }
 
   private void compute(Call call) {
-    call.setThread(Thread.currentThread());
-    Thread.currentThread().setContextClassLoader(call.job.getClass().getClassLoader());
+    call.setThread((QueryThread) Thread.currentThread());
+    Computed result;
     try {
-      Computed result = call.task.compute(call.job);
-      String refusal = JobLoader.refusalOf(call.job);
-      call.result = refusal == null ? result : new Computed.Failed(call.task, refusal);
+      result = computeWatched(call);
     } catch (Throwable e) {
       String problem = "the query threw an exception that itself threw " + e.getClass().getName();
-      call.result = new Computed.Failed(call.task, problem);
+      result = new Computed.Failed(call.task, problem);
     }
     call.setThread(null);
+    String stopped = call.stopped;
+    if (stopped != null) {
+      code.forget(call.job);
+      result = new Computed.Failed(call.task, stopped);
+    }
+    call.result = result;
     wake.run();
+  }
+
+  private Computed computeWatched(Call call) {
+    var memory = new QueryMemory();
+    Runnable check =
+        () -> {
+          if (memory.isRunaway()) {
+            call.stop(RUNAWAY);
+          }
+        };
+    Future<?> watching =
+        watch.scheduleWithFixedDelay(check, WATCH_EVERY_MS, WATCH_EVERY_MS, MILLISECONDS);
+    try {
+      Job job = code.of(call.job);
+      call.isLoaded = true;
+      Thread.currentThread().setContextClassLoader(job.getClass().getClassLoader());
+      Computed result = call.task.compute(job);
+      String refusal = JobLoader.refusalOf(job);
+      if (refusal == null) {
+        return result;
+      }
+      code.forget(call.job);
+      return new Computed.Failed(call.task, refusal);
+    } catch (LinkageError e) {
+      return new Computed.Failed(call.task, "the query threw " + e);
+    } finally {
+      watching.cancel(/* mayInterruptIfRunning= */ false);
+      // An idle thread would keep a forgotten copy, and all that its classes hold.
+      Thread.currentThread().setContextClassLoader(QueryRunner.class.getClassLoader());
+    }
   }
 }

@@ -5,7 +5,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
+import com.google.common.reflect.ClassPath;
+import custody.api.Query;
 import custody.api.Start;
+import custody.knownbug.KnownBug;
 import java.io.IOException;
 import java.net.URL;
 import java.net.URLClassLoader;
@@ -15,6 +18,8 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Semaphore;
+import java.util.function.Consumer;
+import java.util.jar.JarEntry;
 import java.util.spi.ToolProvider;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -31,6 +36,8 @@ class JobLoaderTest {
 
   /** Of the jar that is being made, and of its job. */
   private String name = "Card";
+
+  private String query = "return question;";
 
   @Test
   void aJobsOwnLibraryWinsOverTheWorkers() throws Exception {
@@ -260,12 +267,116 @@ class JobLoaderTest {
                 ? jar.getJarFile().stream().filter(it -> it.getName().startsWith(folder)).count() : 0;
           }
           static long size(String name) throws Exception {
-            try (var in = LOADER.getResourceAsStream(name)) { return in == null ? 0 : in.readAllBytes().length; }
+            var found = ((java.net.URLClassLoader) LOADER).findResource(name);
+            return found == null ? 0 : found.openStream().readAllBytes().length;
           }
           static java.io.File asFile(String name) { return new java.io.File(LOADER.getResource(name).getPath()); }
         }
         """);
     return jarThatPays("1 + " + expression);
+  }
+
+  @Test
+  void aQueryThatIsRefusedAFileHarmsNoStepAndNoLaterQuery() throws Exception {
+    write("fees.properties", "fee=999");
+    query = "return java.util.ResourceBundle.getBundle(\"fees\", java.util.Locale.of(question)).getString(\"fee\");";
+    Path card = jarThatPays("1");
+    name = "Wire";
+    write("fees_de.properties", "fee=100");
+    Job job = Jobs.load(List.of(card, jarThatPays("1"))).getFirst();
+
+    assertThat(answersOf(job, Long.MAX_VALUE, "de", "fr"))
+        .satisfiesExactly(
+            it -> assertThat(it).contains("fees_de.properties"), it -> assertThat(it).isEqualTo("999"));
+    assertThat(amountOf(job)).isOne();
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "while (!question.isEmpty()) { try { kept.add(new long[999]); } catch (Error e) {} }",
+        "java.util.stream.Stream.generate(() -> new long[999]).takeWhile(it -> !question.isEmpty()).forEach(kept::add);"
+      })
+  void aQueryThatFillsTheHeapIsStopped(String loop) throws Exception {
+    query = "var kept = new java.util.LinkedList<long[]>(); " + loop + " return \"fine\";";
+    Job job = Jobs.load(List.of(jarThatPays("1"))).getFirst();
+
+    assertThat(answersOf(job, Long.MAX_VALUE, "all", ""))
+        .satisfiesExactly(
+            it -> assertThat(it).contains("filling the worker's heap"),
+            it -> assertThat(it).isEqualTo("fine"));
+  }
+
+  /** A thread that it kept would have the second refused. */
+  @Test
+  void soIsOneThatComputesForEver() throws Exception {
+    query = "while (true) {}";
+    Job job = Jobs.load(List.of(jarThatPays("1"))).getFirst();
+
+    assertThat(answersOf(job, 1, "", "")).allMatch(it -> it.contains("the query hung for"));
+  }
+
+  /** This shows the cause. Such a loop that also kept what it made would end this process. */
+  @Test
+  @KnownBug(value = "runaway-query-ends-workers", failsWith = "queries that still run")
+  void andOneThatLoopsInTheJdkAlone() throws Exception {
+    String flag = "custody.test.released";
+    query = "return \"\" + java.util.stream.Stream.generate(question::toString).anyMatch(Boolean::getBoolean);";
+    Job job = Jobs.load(List.of(jarThatPays("1"))).getFirst();
+    var run = new RunningJob(Start.getDefaultInstance(), "fee", 0);
+    var task = new Task(run, new Room(1 << 20), Query.newBuilder().setQuestion(flag).build());
+
+    try (var runner = new QueryRunner(Duration.ofMillis(2000), () -> {}, _ -> {})) {
+      runner.add(task, job);
+      for (int nowMs = 0; nowMs < 4000; nowMs += 100) {
+        runner.supervise(nowMs);
+        Thread.sleep(100);
+      }
+      assertThat(runner.kindsThatHang()).as("queries that still run").isEmpty();
+    } finally {
+      System.setProperty(flag, "true");
+    }
+  }
+
+  /** It has thousands of methods with loops, handlers and objects under construction. */
+  @Test
+  void aWholeLibraryStillVerifiesOnceItCanBeStopped() throws Exception {
+    Path guava = Path.of(ClassPath.class.getProtectionDomain().getCodeSource().getLocation().toURI());
+    Job job = Jobs.load(List.of(jarThatPays("1"), guava)).getFirst();
+    ClassLoader loader = new QueryCode().of(job).getClass().getClassLoader();
+    Thread.currentThread().setContextClassLoader(getClass().getClassLoader());
+    JarCopy jar = JarCopy.of(guava);
+    int changed = 0;
+
+    for (JarEntry entry : jar.entries()) {
+      if (entry.getName().matches("com/.*[^-]{5}\\.class")) {
+        // This links the class, which verifies it.
+        var _ = loader.loadClass(entry.getName().replace(".class", "").replace('/', '.')).getMethods();
+        changed += StopChecks.addedTo(jar.read(entry)).length > jar.read(entry).length ? 1 : 0;
+      }
+    }
+    assertThat(changed).isGreaterThan(1500);
+  }
+
+  /** Asks each once the one before has given its thread back. Each gives its answer or its problem. */
+  private static List<String> answersOf(Job job, long timeoutMs, String... questions)
+      throws InterruptedException {
+    var answers = new ArrayList<String>();
+    Consumer<Computed> onComputed =
+        it -> answers.add(it instanceof Computed.Answered good ? good.answer() : it.toString());
+    try (var runner = new QueryRunner(Duration.ofMillis(timeoutMs), () -> {}, onComputed)) {
+      long nowMs = 0;
+      for (String question : questions) {
+        var run = new RunningJob(Start.getDefaultInstance(), "fee", 0);
+        int asked = answers.size();
+        runner.add(new Task(run, new Room(1 << 20), Query.newBuilder().setQuestion(question).build()), job);
+        while (answers.size() == asked || !runner.kindsThatHang().isEmpty()) {
+          runner.supervise(nowMs++);
+          Thread.sleep(1);
+        }
+      }
+    }
+    return answers;
   }
 
   /** It has the files that were written since the last one. */
@@ -311,13 +422,14 @@ class JobLoaderTest {
         public class %1$s implements Job {
           public String kind() { return "%1$s"; }
           public int version() { return %3$d; }
+          public String query(com.google.protobuf.ByteString state, String question) { %4$s }
           public Step step(com.google.protobuf.ByteString state, long number) throws Exception {
             return new Step.Finish(java.util.List.of(custody.api.Effect.newBuilder()
                 .setPayer("a").setPayee("b").setCurrency("EUR").setAmount(%2$s).build()));
           }
         }
         """
-            .formatted(name, amount, version));
+            .formatted(name, amount, version, query));
     String folder = directory.resolve(name).toString();
     var javac = new ArrayList<>(List.of("-proc:none", "-d", folder));
     try (var files = Files.list(Path.of(folder))) {

@@ -21,6 +21,7 @@ import custody.core.term.Term;
 import custody.core.workers.Workers;
 import custody.core.zone.ZoneJob;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.SequencedMap;
 import java.util.function.Function;
 
@@ -32,7 +33,8 @@ public final class QueryHandler {
   /** An order or its answer is lost with its stream. The caller then asks again. */
   private static final int PATIENCE_MS = 15_000;
 
-  private record Asked(Answer answer, Function<QueryAnswer, Reply.Builder> toReply, long untilMs) {}
+  /** {@code worker} is empty for a replay. */
+  private record Asked(Answer answer, Function<QueryAnswer, Reply.Builder> toReply, String worker, long untilMs) {}
 
   private final Term term;
   private final SinkLinks sink;
@@ -80,8 +82,9 @@ public final class QueryHandler {
             .setEpoch(atSink.getHead().getEpoch())
             .setStep(atSink.getLastStep())
             .setQuestion(request.getQuestion());
-    if (job != null && job.hash().equals(atSink.getHead().getHash()) && workers.ask(job, query)) {
-      asked.put(query.getId(), new Asked(answer, QueryHandler::reply, term.nowMs() + PATIENCE_MS));
+    String worker = job != null && job.hash().equals(atSink.getHead().getHash()) ? workers.ask(job, query) : null;
+    if (worker != null) {
+      asked.put(query.getId(), new Asked(answer, QueryHandler::reply, worker, term.nowMs() + PATIENCE_MS));
     } else {
       answer.send(reply(QueryAnswer.getDefaultInstance()));
     }
@@ -91,7 +94,7 @@ public final class QueryHandler {
   public void askAnyWorker(
       Query.Builder query, Answer answer, Function<QueryAnswer, Reply.Builder> toReply) {
     if (workers.askAny(query.setId(nextId()))) {
-      asked.put(query.getId(), new Asked(answer, toReply, term.nowMs() + PATIENCE_MS));
+      asked.put(query.getId(), new Asked(answer, toReply, "", term.nowMs() + PATIENCE_MS));
     } else {
       answer.send(toReply.apply(QueryAnswer.getDefaultInstance()));
     }
@@ -118,6 +121,19 @@ public final class QueryHandler {
   }
 
   public void tick() {
+    for (var open : List.copyOf(asked.entrySet())) {
+      String worker = open.getValue().worker();
+      if (!worker.isEmpty() && !term.state().workers().isLive(worker)) {
+        // The client would repeat one with no result, and might end each worker in turn.
+        onAnswer(
+            QueryAnswer.newBuilder()
+                .setId(open.getKey())
+                .setProblem(
+                    "the worker %s ended while it had this query. Unless its log says that it ran out of memory, ask again"
+                        .formatted(worker))
+                .build());
+      }
+    }
     while (!asked.isEmpty() && asked.firstEntry().getValue().untilMs() <= term.nowMs()) {
       onAnswer(QueryAnswer.newBuilder().setId(asked.firstEntry().getKey()).build());
     }

@@ -141,16 +141,16 @@ public final class Workers {
     }
   }
 
-  /** Passes a query on to the job's worker. Returns false if none can take it now. */
-  public boolean ask(ZoneJob job, Query.Builder query) {
+  /** Passes a query on to the job's worker, and returns its id. Null if none can take it now. */
+  public @Nullable String ask(ZoneJob job, Query.Builder query) {
     WorkerLink worker = runnerOf(job);
     if (worker == null || worker.unobeyedBytes() >= MOST_UNOBEYED_BYTES) {
-      return false;
+      return null;
     } else if (!worker.answersQueries) {
       throw Refused.notNow("the worker of " + job.id() + " answers no queries; upgrade it");
     }
     worker.order(Order.newBuilder().setQuery(query));
-    return true;
+    return worker.id;
   }
 
   /** Passes a replay to a worker that has its kind. Returns false if none can take it now. */

@@ -23,6 +23,8 @@ import custody.api.Reply;
 import custody.api.Request;
 import custody.api.SendToJobRequest;
 import custody.api.SkipInstructionRequest;
+import custody.api.Caller;
+import custody.api.QueryJobRequest;
 import custody.api.WorkerInfo;
 import custody.api.Write;
 import custody.client.worker.Instruction;
@@ -646,5 +648,25 @@ class LiveJobTest extends Script {
         .isEqualTo(world.books.steps(JOB));
     assertThat(z1.operator.live().query(JOB).await().getQueryJob().hasAnswer()).isFalse();
     worker(z2).slowDown(JOB, 0);
+  }
+
+  /** The client repeats a query that gets neither an answer nor a refusal. */
+  @Test
+  void aQueryThatMayHaveEndedItsWorkerIsRefused() {
+    SimulatedWorker first = worker(z1);
+    z1.addWorker();
+    seconds(2);
+    first.pause();
+    // One copy, as on a stream that does not break.
+    var replies = new ArrayList<Reply>();
+    var query = Request.newBuilder().setQueryJob(QueryJobRequest.newBuilder().setJob(JOB)).build();
+    var operator = new Caller("z1", Caller.Role.OPERATOR, "ada");
+    z1.call(Call.CLIENT, operator, query, () -> false, replies::add);
+    world.time.runFor(500);
+
+    first.kill();
+
+    until(() -> !replies.isEmpty());
+    assertThat(replies.getFirst().getRefusal().getMessage()).contains("ended while it had this query");
   }
 }
