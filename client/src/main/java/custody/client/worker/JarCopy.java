@@ -115,7 +115,8 @@ final class JarCopy {
         // Kubernetes keeps a mounted folder's files in a dated one, whose name starts with "..".
         if (name.startsWith("..") || name.equalsIgnoreCase(JarFile.MANIFEST_NAME)) {
           continue;
-        } else if (Files.isDirectory(file)) {
+        }
+        if (Files.isDirectory(file)) {
           zip.putNextEntry(new ZipEntry(name.isEmpty() ? ROOT : name + "/"));
         } else if (Files.isRegularFile(file)) {
           zip.putNextEntry(new ZipEntry(name));

@@ -179,7 +179,8 @@ final class JobLoader extends URLClassLoader {
     refuseIfInFolderOf(path.jars(), "", List.of());
     refuseIfLeftOutUnder("");
     Stream<URL> build =
-        path.jars().stream().map(it -> it.isFolder ? urlOf(it, "") : named(() -> NamedCopies.of(it)));
+        path.jars().stream()
+            .map(it -> it.isFolder ? urlOf(it, "") : named(() -> NamedCopies.of(it)));
     return Stream.concat(build, Stream.of(super.getURLs())).toArray(URL[]::new);
   }
 

@@ -15,7 +15,8 @@ import java.util.zip.ZipOutputStream;
 
 /**
  * Writes a {@link JarCopy} out as real files, for code that lists a jar or a folder, and so would
- * find nothing behind any other URL. Each call writes again what a cleaner of old files has removed.
+ * find nothing behind any other URL. Each call writes again what a cleaner of old files has
+ * removed.
  */
 final class NamedCopies {
   /** They would not match the manifest that jobs are shown. */

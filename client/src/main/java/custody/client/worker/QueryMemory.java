@@ -22,7 +22,8 @@ final class QueryMemory {
   /** Most new objects are garbage. */
   private static final List<MemoryPoolMXBean> SURVIVORS =
       ManagementFactory.getMemoryPoolMXBeans().stream()
-          .filter(it -> it.getType() == MemoryType.HEAP && !it.getName().matches(".*(Eden|Young).*"))
+          .filter(
+              it -> it.getType() == MemoryType.HEAP && !it.getName().matches(".*(Eden|Young).*"))
           .toList();
 
   private final long threadId = Thread.currentThread().threadId();

@@ -19,9 +19,10 @@ import org.jspecify.annotations.Nullable;
 /**
  * J5: computes queries on a few threads of their own, so that no number of them holds up a step.
  *
- * <p>A query of a job's jars is stopped if it fills the heap, or computes for too long. But Java cannot end a thread, so one that hangs in any other code keeps its thread, and callers repeat it. One
- * job's query and one question therefore get only a share of the threads. Only the worker's thread
- * calls this.
+ * <p>A query of a job's jars is stopped if it fills the heap, or computes for too long. But Java
+ * cannot end a thread, so one that hangs in any other code keeps its thread, and callers repeat it.
+ * One job's query and one question therefore get only a share of the threads. Only the worker's
+ * thread calls this.
  */
 final class QueryRunner implements AutoCloseable {
   private static final int THREADS = 4;

@@ -200,7 +200,9 @@ class JobLoaderTest {
   void aClassPathMayNameAFileThatIsNoJar() throws Exception {
     Path card = jarThatPays("1");
     Files.writeString(directory.resolve("parent.pom"), "<project/>");
-    Path manifest = Files.writeString(directory.resolve("manifest"), "Class-Path: parent.pom lib\\a.jar ${b}\n");
+    Path manifest =
+        Files.writeString(
+            directory.resolve("manifest"), "Class-Path: parent.pom lib\\a.jar ${b}\n");
     run("jar", "ufm", card.toString(), manifest.toString());
 
     assertThat(amountOf(Jobs.load(List.of(card)).getFirst())).isOne();
@@ -279,7 +281,8 @@ class JobLoaderTest {
   @Test
   void aQueryThatIsRefusedAFileHarmsNoStepAndNoLaterQuery() throws Exception {
     write("fees.properties", "fee=999");
-    query = "return java.util.ResourceBundle.getBundle(\"fees\", java.util.Locale.of(question)).getString(\"fee\");";
+    query =
+        "return java.util.ResourceBundle.getBundle(\"fees\", java.util.Locale.of(question)).getString(\"fee\");";
     Path card = jarThatPays("1");
     name = "Wire";
     write("fees_de.properties", "fee=100");
@@ -287,7 +290,8 @@ class JobLoaderTest {
 
     assertThat(answersOf(job, Long.MAX_VALUE, "de", "fr"))
         .satisfiesExactly(
-            it -> assertThat(it).contains("fees_de.properties"), it -> assertThat(it).isEqualTo("999"));
+            it -> assertThat(it).contains("fees_de.properties"),
+            it -> assertThat(it).isEqualTo("999"));
     assertThat(amountOf(job)).isOne();
   }
 
@@ -321,12 +325,13 @@ class JobLoaderTest {
   @KnownBug(value = "runaway-query-ends-workers", failsWith = "queries that still run")
   void andOneThatLoopsInTheJdkAlone() throws Exception {
     String flag = "custody.test.released";
-    query = "return \"\" + java.util.stream.Stream.generate(question::toString).anyMatch(Boolean::getBoolean);";
+    query =
+        "return \"\" + java.util.stream.Stream.generate(question::toString).anyMatch(Boolean::getBoolean);";
     Job job = Jobs.load(List.of(jarThatPays("1"))).getFirst();
     var run = new RunningJob(Start.getDefaultInstance(), "fee", 0);
     var task = new Task(run, new Room(1 << 20), Query.newBuilder().setQuestion(flag).build());
 
-    try (var runner = new QueryRunner(Duration.ofMillis(2000), () -> {}, _ -> {})) {
+    try (var runner = new QueryRunner(Duration.ofSeconds(2), () -> {}, _ -> {})) {
       runner.add(task, job);
       for (int nowMs = 0; nowMs < 4000; nowMs += 100) {
         runner.supervise(nowMs);
@@ -341,7 +346,8 @@ class JobLoaderTest {
   /** It has thousands of methods with loops, handlers and objects under construction. */
   @Test
   void aWholeLibraryStillVerifiesOnceItCanBeStopped() throws Exception {
-    Path guava = Path.of(ClassPath.class.getProtectionDomain().getCodeSource().getLocation().toURI());
+    Path guava =
+        Path.of(ClassPath.class.getProtectionDomain().getCodeSource().getLocation().toURI());
     Job job = Jobs.load(List.of(jarThatPays("1"), guava)).getFirst();
     ClassLoader loader = new QueryCode().of(job).getClass().getClassLoader();
     Thread.currentThread().setContextClassLoader(getClass().getClassLoader());
@@ -351,14 +357,17 @@ class JobLoaderTest {
     for (JarEntry entry : jar.entries()) {
       if (entry.getName().matches("com/.*[^-]{5}\\.class")) {
         // This links the class, which verifies it.
-        var _ = loader.loadClass(entry.getName().replace(".class", "").replace('/', '.')).getMethods();
+        var _ =
+            loader.loadClass(entry.getName().replace(".class", "").replace('/', '.')).getMethods();
         changed += StopChecks.addedTo(jar.read(entry)).length > jar.read(entry).length ? 1 : 0;
       }
     }
     assertThat(changed).isGreaterThan(1500);
   }
 
-  /** Asks each once the one before has given its thread back. Each gives its answer or its problem. */
+  /**
+   * Asks each once the one before has given its thread back. Each gives its answer or its problem.
+   */
   private static List<String> answersOf(Job job, long timeoutMs, String... questions)
       throws InterruptedException {
     var answers = new ArrayList<String>();
@@ -369,7 +378,9 @@ class JobLoaderTest {
       for (String question : questions) {
         var run = new RunningJob(Start.getDefaultInstance(), "fee", 0);
         int asked = answers.size();
-        runner.add(new Task(run, new Room(1 << 20), Query.newBuilder().setQuestion(question).build()), job);
+        runner.add(
+            new Task(run, new Room(1 << 20), Query.newBuilder().setQuestion(question).build()),
+            job);
         while (answers.size() == asked || !runner.kindsThatHang().isEmpty()) {
           runner.supervise(nowMs++);
           Thread.sleep(1);

@@ -34,7 +34,8 @@ public final class QueryHandler {
   private static final int PATIENCE_MS = 15_000;
 
   /** {@code worker} is empty for a replay. */
-  private record Asked(Answer answer, Function<QueryAnswer, Reply.Builder> toReply, String worker, long untilMs) {}
+  private record Asked(
+      Answer answer, Function<QueryAnswer, Reply.Builder> toReply, String worker, long untilMs) {}
 
   private final Term term;
   private final SinkLinks sink;
@@ -82,9 +83,14 @@ public final class QueryHandler {
             .setEpoch(atSink.getHead().getEpoch())
             .setStep(atSink.getLastStep())
             .setQuestion(request.getQuestion());
-    String worker = job != null && job.hash().equals(atSink.getHead().getHash()) ? workers.ask(job, query) : null;
+    String worker =
+        job != null && job.hash().equals(atSink.getHead().getHash())
+            ? workers.ask(job, query)
+            : null;
     if (worker != null) {
-      asked.put(query.getId(), new Asked(answer, QueryHandler::reply, worker, term.nowMs() + PATIENCE_MS));
+      asked.put(
+          query.getId(),
+          new Asked(answer, QueryHandler::reply, worker, term.nowMs() + PATIENCE_MS));
     } else {
       answer.send(reply(QueryAnswer.getDefaultInstance()));
     }

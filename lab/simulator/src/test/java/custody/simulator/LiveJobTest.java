@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.tuple;
 
 import com.google.protobuf.ByteString;
 import custody.api.AcceptedInstruction;
+import custody.api.Caller;
 import custody.api.EncryptedInstruction;
 import custody.api.JobHistoryReply;
 import custody.api.JobHistoryRequest;
@@ -18,13 +19,12 @@ import custody.api.MoveReply.Outcome;
 import custody.api.PastInstruction;
 import custody.api.PastStep;
 import custody.api.Policy;
+import custody.api.QueryJobRequest;
 import custody.api.RecordType;
 import custody.api.Reply;
 import custody.api.Request;
 import custody.api.SendToJobRequest;
 import custody.api.SkipInstructionRequest;
-import custody.api.Caller;
-import custody.api.QueryJobRequest;
 import custody.api.WorkerInfo;
 import custody.api.Write;
 import custody.client.worker.Instruction;
@@ -667,6 +667,7 @@ class LiveJobTest extends Script {
     first.kill();
 
     until(() -> !replies.isEmpty());
-    assertThat(replies.getFirst().getRefusal().getMessage()).contains("ended while it had this query");
+    assertThat(replies.getFirst().getRefusal().getMessage())
+        .contains("ended while it had this query");
   }
 }
