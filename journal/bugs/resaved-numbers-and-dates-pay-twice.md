@@ -14,6 +14,8 @@ The first fix left two cases, and made a third:
 - Only a job's last 10,000 steps were read. The command now reads back until it has each key that the job remembers. If a million steps do not reach that far, it cannot tell, and refuses every new number or date.
 - One silent zone or shard failed the whole file. It now holds up only the rows that need it.
 
-**Test.** `SavedAgainTest`. Its cases for these three failed before the fix.
+A later tester (a model) paid 600 of 300 with keys that were times, as in `09:30` and `01/10/27 02:45 PM`. Those, fractions of a second, whole names of months, `.75` and `TRUE` now have values too.
 
-**Cost.** An import lists every job whose id begins with a digit or a month, if the file has a date, a decimal or a whole number up to 73,050 for an id. A file of numbered keys takes as long as its jobs' histories. Months' names are known only in English, by three letters.
+**Tests.** `SavedAgainTest` and `RespellingsTest`. Their cases for these failed before the fix.
+
+**Cost.** An import lists every job whose id begins with a digit or a month, if the file has a date, a decimal or a whole number up to 73,050 for an id. A file of numbered keys takes as long as its jobs' histories. Months' names are known only in English.

@@ -105,8 +105,8 @@ final class NamesInUse {
       return Stream.of("+", "0");
     }
     return Stream.concat(
-        "+-0123456789".chars().mapToObj(Character::toString),
-        CellValue.MONTHS.stream()
+        "+-.,0123456789".chars().mapToObj(Character::toString),
+        Stream.concat(CellValue.MONTHS.stream(), Stream.of("tru", "fal"))
             .flatMap(it ->
                 Stream.of(
                     it,
