@@ -7,24 +7,33 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.google.gson.JsonParser;
 import com.sun.net.httpserver.HttpHandler;
 import com.sun.net.httpserver.HttpServer;
+import com.sun.net.httpserver.HttpsConfigurator;
+import com.sun.net.httpserver.HttpsServer;
 import custody.api.Effect;
 import custody.api.Payment;
+import custody.api.Site;
 import custody.cli.Failure;
 import custody.client.deliver.Bank;
 import custody.client.deliver.Bank.Answer;
 import custody.client.deliver.Bank.Outcome;
+import custody.keys.SiteKeys;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import org.apache.hc.client5.http.DnsResolver;
 import org.apache.hc.client5.http.SystemDefaultDnsResolver;
 import org.apache.hc.client5.http.impl.InMemoryDnsResolver;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -147,6 +156,38 @@ class HttpBankTest {
   }
 
   @Test
+  void aCertificateForAnotherNameIsRefused(@TempDir Path keys) throws IOException {
+    Site site = SiteKeys.create(keys.resolve("bank"), "bank", List.of("127.0.0.1:7100"));
+    var tls = new BankTls();
+    tls.authorities = Files.writeString(keys.resolve("ca.pem"), site.getTlsAuthority());
+    tls.certificate = keys.resolve("bank/replica-1/tls.crt");
+    tls.key = keys.resolve("bank/replica-1/tls.key");
+    InetAddress loopback = InetAddress.ofLiteral("127.0.0.1");
+    var names = new InMemoryDnsResolver();
+    var secure = HttpsServer.create(new InetSocketAddress(loopback, 0), 0);
+    secure.setHttpsConfigurator(new HttpsConfigurator(tls.context()));
+    secure.createContext("/payments", replying(200, PAID));
+    secure.start();
+    Function<String, Bank.Result> postTo =
+        host -> {
+          names.add(host, loopback);
+          var url =
+              URI.create("https://" + host + ":" + secure.getAddress().getPort() + "/payments");
+          return post(
+              new HttpBank(url, tls.context(), names, Duration.ofMinutes(1), Runnable::run));
+        };
+    try {
+      assertThat(postTo.apply("127.0.0.1")).isInstanceOf(Bank.Answered.class);
+      assertThat(postTo.apply("other.example"))
+          .isInstanceOfSatisfying(
+              Bank.Unreachable.class,
+              it -> assertThat(it.problem()).contains("TLS", "other.example"));
+    } finally {
+      secure.stop(0);
+    }
+  }
+
+  @Test
   void aReplyThatStopsHalfwayTimesOut() {
     HttpHandler stalls =
         exchange -> {
@@ -191,10 +232,13 @@ class HttpBankTest {
 
   private Bank.Result post(DnsResolver names, int timeoutSeconds) {
     var url = Endpoints.parse("http://127.0.0.1:" + server.getAddress().getPort() + "/payments");
+    Duration timeout = Duration.ofSeconds(timeoutSeconds);
+    return post(new HttpBank(url, new BankTls().context(), names, timeout, Runnable::run));
+  }
+
+  private static Bank.Result post(HttpBank bank) {
     var result = new CompletableFuture<Bank.Result>();
-    new HttpBank(
-            url, new BankTls().context(), names, Duration.ofSeconds(timeoutSeconds), Runnable::run)
-        .post(List.of(new Bank.Line(STEP, 0)), result::complete);
+    bank.post(List.of(new Bank.Line(STEP, 0)), result::complete);
     return result.join();
   }
 }
