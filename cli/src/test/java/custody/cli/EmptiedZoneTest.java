@@ -28,6 +28,7 @@ class EmptiedZoneTest {
   private volatile Supplier<LinkInfo> fromZ02 = () -> SILENT;
   private volatile boolean isZ02Down;
   private volatile boolean sinkHasSeal;
+  private volatile String restored = "";
 
   @BeforeEach
   void start(@TempDir Path home) throws IOException {
@@ -61,6 +62,13 @@ class EmptiedZoneTest {
     sites.run(DRAIN).exits(3).says("do not stop it yet", "loan-1");
   }
 
+  @Test
+  void itFailsIfTheZoneMayHaveForgottenJobs() {
+    restored = "the sink has records that it lacks";
+
+    sites.run(DRAIN).exits(1).says("may hold jobs that this drain could not see");
+  }
+
   private Reply answer(String site, Request request) {
     Reply.Builder reply = sites.calmAnswer(site, request).toBuilder();
     var drain =
@@ -77,6 +85,7 @@ class EmptiedZoneTest {
       reply
           .getGetZoneBuilder()
           .setClosed(true)
+          .setRestored(site.equals("z01") ? restored : "")
           .addLinks(site.equals("z02") ? fromZ02.get() : SILENT.toBuilder().setZone("z02").build());
     } else if (request.hasListHeads() && sinkHasSeal) {
       var head = reply.getListHeadsBuilder().addJobsBuilder().setJob("loan-1").getHeadBuilder();

@@ -9,6 +9,7 @@ import custody.api.LeftJob;
 import custody.api.LinkInfo;
 import custody.api.ZoneInfo;
 import custody.cli.Exit;
+import custody.cli.Failure;
 import custody.cli.Text;
 import custody.cli.output.Output;
 import custody.cli.output.ProgressBar;
@@ -57,7 +58,18 @@ public record DrainWatch(String zone, ZoneClient source, Output output) {
   Ending show(DrainInfo start) {
     Ending ending = awaitEnding(() -> awaitCanaries(awaitEnd(start)), () -> leftJobs(start));
     output.show(ending, () -> print(ending));
+    requireNoForgottenJobs();
     return ending;
+  }
+
+  /** A drain goes by the zone's own rows, and a restore may have lost some. */
+  private void requireNoForgottenJobs() {
+    ZoneInfo info = await(source.info());
+    if (!info.getRestored().isEmpty() || info.getRecovery().getSearching()) {
+      throw Failure.failed(
+          "%s was restored, and may hold jobs that this drain could not see. Drain it again once `custody zone recover %s` has ended",
+          zone, zone);
+    }
   }
 
   /** For a drain that has ended, and cannot start again. */
