@@ -1,4 +1,4 @@
-# A million jobs and receivers that are too small
+# A million jobs: small receivers, and a takeover
 
 ## The questions
 
@@ -29,3 +29,9 @@ It ran once, on fa2f4dcb, with seed 8201 of `big-zone drain 1 --jobs 1000000 --z
 The slow moves were mostly of states over 16 KiB, and all ended in the minute after z02's return. From z03, none was done for 10 s of that, probably while z02 did not know its room. The backlog then passed at about 4 MB a second, where new moves brought about 2. We did not find which limit held it there.
 Even before any fault, the drain's first 20 s made other moves wait for up to 10 s, on a route that it did not use. Their p99 had been 0.7 s.
 
+## The takeover
+
+It ran once, on 8be6bf2f, with seed 8202 of `big-zone takeover 1 --jobs 1000000 --seconds 200`, on 19 machines of 6 or 8 cores. The four standbys were 70 to 175 ms from the sink, with 1% loss. Links between zones had no delay and no cap. z01 was killed about 20 s before the order.
+
+**All 1,000,000 jobs were taken over in 48.0 s,** and none was stranded. 0.5.0 took 40 and 72 s on other machines. The drill checked 14.7 million payments, and none was doubled, lost or early. The latest was 63.7 s late. The standbys' own moves had a p99 of 575 ms over the whole run.
+Creating the jobs and copying them to the standbys took 332 s in all.
