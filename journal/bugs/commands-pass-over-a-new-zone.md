@@ -11,7 +11,7 @@
 | `federation announce` | That zone, so it did not hear of a revocation |
 | `federation refresh` | Nothing, but it called the file as new as the sites' |
 
-A sender whose job had moved to such a zone got "there is no zone", with exit 2.
+`drain` gave no warning that it held such a zone's only standby copies. A sender whose job had moved to such a zone got "there is no zone", with exit 2.
 
 With a file from before a zone moved, `finalize`, `takeover undo`, `standby show` and `replica vouch` called that zone down.
 

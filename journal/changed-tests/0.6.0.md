@@ -63,6 +63,7 @@ These keep their assertions, unless the row says otherwise.
 | `check-backup-passes-a-log-that-recover-refuses` | It upgrades from 0.4.1 with a stop, since only 0.5.0 can be upgraded one process at a time |
 | `void-pause-is-acknowledged` | Its set-up waits until the retiring job is paused or has its Retire, since no Retire is written while the storage is away |
 | `optools.py` | Its set-up waits for the `status` of the release that it started |
+| `zone-lists-a-paused-job-as-running` | Its set-up waits for the zone's count of started jobs, since `GetJob` gives a paused job as `WAITING` |
 | `release-pays-another-builds-amounts` | Its set-up polls `GetHeads`, since `ListHeads` waits for the log |
 | `repeated-skip-drops-another-instruction` | It skips whatever the history shows, since no history shows an unshipped instruction |
 

@@ -1,5 +1,6 @@
 package custody.cli;
 
+import custody.api.Reply;
 import custody.api.Site;
 import custody.keys.Rotation;
 import custody.keys.SiteKeys;
@@ -84,5 +85,19 @@ class OldFilesTest {
     FederationFile.write(home.resolve("federation.json"), FederationFile.of(sites.founded));
 
     sites.run("job send j --key=k --body=b ").exits(3).says("z01, which the federation file lacks");
+  }
+
+  @Test
+  void aDrainWarnsOfTheCopiesOfAZoneThatTheFileLacks() {
+    sites.script =
+        (site, request) -> {
+          Reply.Builder reply = sites.fullAnswer(site, request).toBuilder();
+          if (request.hasGetZone()) {
+            reply.getGetZoneBuilder().setClosed(true).putStoredCopies("z03", 7);
+          }
+          return reply.build();
+        };
+
+    sites.run("drain z01").says("z03 has 7 jobs whose only copy is in z01");
   }
 }

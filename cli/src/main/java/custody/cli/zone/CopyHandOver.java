@@ -1,8 +1,8 @@
 package custody.cli.zone;
 
+import custody.api.Site;
 import custody.api.StandbyInfo;
 import custody.api.ZoneInfo;
-import custody.cli.Sites;
 import custody.cli.Text;
 import custody.cli.output.ProgressBar;
 import custody.client.CustodyClient;
@@ -26,8 +26,9 @@ record CopyHandOver(CustodyClient client, String closed) {
    */
   void await(ZoneInfo zone) {
     List<String> holders =
-        Sites.zones(client.directory(), null).stream()
-            .filter(it -> !it.equals(closed) && zone.containsStoredCopies(it))
+        zone.getStoredCopiesMap().keySet().stream()
+            .filter(it -> !it.equals(closed) && !isWrittenOff(it))
+            .sorted()
             .toList();
     List<Kept> kept = ask(holders);
     long total = leaving(kept);
@@ -47,6 +48,11 @@ record CopyHandOver(CustodyClient client, String closed) {
     }
   }
 
+  private boolean isWrittenOff(String holder) {
+    Site filed = client.directory().site(holder);
+    return filed != null && filed.getWrittenOff();
+  }
+
   private static long leaving(List<Kept> kept) {
     return kept.stream().filter(Kept::canLeave).mapToLong(Kept::copies).sum();
   }
@@ -58,9 +64,13 @@ record CopyHandOver(CustodyClient client, String closed) {
         .toList();
   }
 
-  /** A holder that is down may need its copies most, so they count as they are stored. */
+  /**
+   * A holder that is down, or that the federation file lacks, may need its copies most. So they
+   * count as they are stored.
+   */
   private Kept ask(String holder) {
-    ZoneInfo info = SiteReports.ask(client, Sites.site(client.directory(), holder), GLANCE).zone();
+    Site filed = client.directory().site(holder);
+    ZoneInfo info = filed == null ? null : SiteReports.ask(client, filed, GLANCE).zone();
     if (info == null) {
       return new Kept(
           holder,

@@ -365,6 +365,30 @@ class ConsolePagesIT {
     assertInside(".sites td[data-name=p99]", ".sites");
   }
 
+  @Test
+  void amongFortyZonesTheOneInTroubleComesFirst(@TempDir Path keys) throws IOException {
+    sites.found(keys, 40);
+    sites.kill("z37");
+    open("");
+
+    BROWSER.awaitText(".sites", "40 and the sink");
+    assertThat(BROWSER.texts(".sites td[data-name=Site]")).hasSize(41).startsWith("z37");
+    screenshots("forty-zones");
+  }
+
+  @Test
+  void theLinkThatTheCommandOpensWorksOnce() {
+    String link = server.singleUseLink();
+    BROWSER.driver.get(link);
+    BROWSER.awaitText(".figures", "all are up");
+
+    BROWSER.driver.executeScript("sessionStorage.clear()");
+    BROWSER.driver.get("about:blank");
+    BROWSER.driver.get(link);
+
+    BROWSER.awaitText("#notice", "Open the link");
+  }
+
   private static void assertInside(String inner, String outer) {
     assertThat(BROWSER.box(inner).x + BROWSER.box(inner).width)
         .isLessThanOrEqualTo(BROWSER.box(outer).x + BROWSER.box(outer).width);

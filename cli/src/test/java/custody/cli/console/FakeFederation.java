@@ -2,6 +2,7 @@ package custody.cli.console;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Iterables;
 import custody.api.Member;
 import custody.api.ReplicaInfo;
 import custody.api.SinkInfo;
@@ -20,6 +21,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** The answers of three zones and a sink. They are healthy until a test edits them. Thread-safe. */
@@ -29,8 +31,15 @@ final class FakeFederation {
   private String failure = "";
 
   FakeFederation(Path keys) throws IOException {
-    for (String name : List.of("z01", "z02", "z03", "sink")) {
-      reports.put(name, healthy(name, keys.resolve(name)));
+    found(keys, 3);
+  }
+
+  /** Replaces every site. */
+  synchronized void found(Path keys, int count) throws IOException {
+    List<String> zones = IntStream.rangeClosed(1, count).mapToObj("z%02d"::formatted).toList();
+    reports.clear();
+    for (String name : Iterables.concat(zones, List.of("sink"))) {
+      reports.put(name, healthy(name, keys.resolve(name), zones));
     }
   }
 
@@ -82,7 +91,7 @@ final class FakeFederation {
     return new Overview.Sample(report, clockMs, List.of(), drains.toList(), null);
   }
 
-  private static SiteReport healthy(String name, Path keys) throws IOException {
+  private static SiteReport healthy(String name, Path keys, List<String> zones) throws IOException {
     Site site =
         SiteKeys.create(keys, name, Stream.of(1, 2, 3).map(i -> name + "-" + i + ":7000").toList());
     var replicas = new ArrayList<ReplicaReport>();
@@ -108,7 +117,7 @@ final class FakeFederation {
             .setHeld(1000)
             .setRunning(1000);
     zone.addWorkersBuilder().setId("worker-1").addKinds("settlement").setRunning(1000);
-    Stream.of("z01", "z02", "z03")
+    zones.stream()
         .filter(peer -> !peer.equals(name))
         .forEach(peer -> zone.addLinksBuilder().setZone(peer));
     return new SiteReport(site, replicas, zone.build(), null, "");
