@@ -13,3 +13,4 @@
 | After bad jobs were mended, `status` still blamed a worker's jars | It names both causes, and when the warning ends. The zone cannot tell them apart | None |
 | The `ledger recover` that `status` gives lacked `--accept-risk` | It has it | None |
 | `custody down` left replicas that were started by hand, and did not say so | It says so | None |
+| With `-XX:+UseSerialGC` alone, the sink exited with "Unable to use AOT cache" | Without G1, the launcher only caps the young generation | `StartUpCacheIT.theSinkStartsWith…` |

@@ -44,6 +44,16 @@ class StartUpCacheIT {
   }
 
   @Test
+  void theSinkStartsWithAnotherCollector() {
+    custody.ok("init");
+
+    Result sink =
+        custody.script("CUSTODY_JAVA_OPTS='-XX:-UseG1GC -XX:+UseSerialGC' custody sink x");
+
+    assertThat(sink.exits(0).out().strip()).isEqualTo("the old release");
+  }
+
+  @Test
   void aLocaleThatSortsTheJarsAnotherWayKeepsTheCache() throws IOException {
     for (String jar : List.of("a.jar", "b.jar")) {
       Files.copy(lib.resolve("custody-cli.jar"), lib.resolve(jar));
