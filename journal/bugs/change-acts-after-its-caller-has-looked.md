@@ -22,6 +22,8 @@ That left three gaps, all found by reading:
 | `job show` read the sink, and then the zone. An instruction that landed between the two showed in neither | It reads the sink again after the zone. `job history` looks first too |
 | A killed command's call could come out of a cut link to the zone, before its timeout | A stream that has been silent must show that its caller is there, before it changes a job that was looked at since (`RecentLooks`). Ctrl-C also prints that a call may yet act |
 
+**That fix caused a bug,** which its tester (a model) found on real processes. `job show` made no look at a sealed job, and so lost even the warning. Three invoices of three were paid twice. It now looks at the sender, and at the destination too, which may have admitted the job. `UnknownAnswersTest.aSealedJobShows…` tests both.
+
 A new token at every look would be simpler, but someone who polls a job faster than the round trip would then starve its sender. So a look replaces the token only in a new term, or after a caller has given up.
 
 **Tests.** `ExpiredCallsTest.anInstructionThatArrivesAfterItsCallerHasLookedIsTurnedAway`, and `SenderIT.aCallThatComesOutOfASilentLink…`.

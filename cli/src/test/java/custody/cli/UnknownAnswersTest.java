@@ -243,6 +243,25 @@ class UnknownAnswersTest {
     sites.run("job create j --zone=z01 --kind=loan").exits(1).says("it is already there");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"z01", "z02"})
+  void aSealedJobShowsThatEitherEndMayHaveAnInstructionOnItsWay(String cutOff) {
+    sites.script =
+        (site, request) -> {
+          Reply.Builder reply = sites.calmAnswer(site, request).toBuilder();
+          if (request.hasGetJob()) {
+            JobInfo.Builder job = reply.getGetJobBuilder().setDestination("z02");
+            job.setStatus(site.equals("z01") ? JobInfo.Status.SEALED : JobInfo.Status.WAITING);
+            if (site.equals(cutOff) && !request.getGetJob().getWithoutSink()) {
+              job.setSinkProblem("no answer").setProblem("a change may still arrive");
+            }
+          }
+          return reply.build();
+        };
+
+    sites.run("job show j").exits(0).says("sealed", "may still arrive");
+  }
+
   @Test
   void aSkipStartsAJobAgainThatFailsJustAfterIt() {
     var looks = new AtomicInteger();

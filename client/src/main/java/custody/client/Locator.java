@@ -21,8 +21,10 @@ import io.grpc.Status;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -67,15 +69,50 @@ final class Locator {
   JobInfo describe(String job) {
     AtSink atSink = askSinkOnceShipped(job);
     JobInfo found = locate(job, atSink);
-    if (atSink.job() == null || !isSettled(found) || found.getStatus() == JobInfo.Status.RETIRED) {
+    boolean isSealed = found.getStatus() == JobInfo.Status.SEALED;
+    if (atSink.job() == null
+        || found.getStatus() == JobInfo.Status.RETIRED
+        || !(isSettled(found) || isSealed)) {
       return found;
     }
     JobInfo looked = await(client.zone(found.getZone()).job(job));
+    boolean mayTakeInstructions = atSink.job().hasLive() || atSink.job().getLastStep() == 0;
+    String further = isSealed && mayTakeInstructions ? lookWhereItIsGoing(found) : "";
     AtSink after = askSinkOnceShipped(job);
     // The sink takes nothing from a zone that the job has left.
-    return after.job() == null || looked.getStatus() == JobInfo.Status.DEPARTED
-        ? locate(job, after)
-        : withSinksPart(looked, after.job());
+    JobInfo seen =
+        after.job() == null || looked.getStatus() == JobInfo.Status.DEPARTED
+            ? locate(job, after)
+            : withSinksPart(looked, after.job());
+    return further.isEmpty()
+        ? seen
+        : seen.toBuilder()
+            .setProblem(seen.getProblem().isEmpty() ? further : seen.getProblem() + "; " + further)
+            .build();
+  }
+
+  /**
+   * A sealed job's destination may have admitted it, and sent the sink an instruction. Returns why
+   * that may still arrive, or "".
+   */
+  private String lookWhereItIsGoing(JobInfo sealed) {
+    var get = Request.newBuilder().setGetJob(GetJobRequest.newBuilder().setJob(sealed.getJob()));
+    var asked = new HashSet<>(Set.of(sealed.getZone()));
+    for (JobInfo at = sealed;
+        at.getStatus() == JobInfo.Status.SEALED && asked.add(at.getDestination()); ) {
+      String zone = at.getDestination();
+      Reply reply =
+          client
+              .call(zone, get.build(), shortPatience())
+              .exceptionally(_ -> Reply.getDefaultInstance())
+              .join();
+      at = reply.getGetJob();
+      if (!reply.hasGetJob() || !at.getSinkProblem().isEmpty()) {
+        return "%s or its link to the sink is silent, so an instruction that timed out there may still arrive"
+            .formatted(zone);
+      }
+    }
+    return "";
   }
 
   /** It shows nothing that a recovery could undo. */
