@@ -12,4 +12,6 @@
 
 **The second fix.** With both files old, the command still issued certificates that no site accepts. It now asks the site's replicas and the sink (`OldKeys`). A replica shows its certificate even to a caller that it has revoked, and one from an unknown authority proves that the files are old. `OldFilesTest.aRunningSiteShowsThat…` tests that. It costs up to 5 s if a replica hangs.
 
+At first any unknown authority counted, so one replica that had missed a revocation blocked all issuing. The tester of the fix (a model) found that. Now an authority of an earlier generation does not count, which `OldFilesTest.aReplicaThatMissed…` tests.
+
 If no site answers, it issues, since a site may be down for want of a certificate.

@@ -70,6 +70,16 @@ class OldFilesTest {
   }
 
   @Test
+  void aReplicaThatMissedARevocationBlocksNoIssuing(@TempDir Path newest) {
+    OldFederationFileTest.copy(home, newest);
+    ScriptedFederation.rotateTls(newest.resolve("z01"));
+    sites.founded.set(0, Rotation.dropOldAuthorities(newest.resolve("z01")));
+    FederationFile.write(newest.resolve("federation.json"), FederationFile.of(sites.founded));
+
+    sites.run("keys renew-tls z01", newest).exits(0);
+  }
+
+  @Test
   void aClientLearnsOfANewAuthorityFromAnotherSite(@TempDir Path present) throws IOException {
     sites.close();
     sites = new ScriptedFederation(present, it -> ScriptedFederation.rotateTls(it.resolve("z01")));

@@ -521,7 +521,7 @@ final class Session implements LeaderStream.Handler<Replies> {
 
   /** A site that has just rotated its authority cannot tell this client so itself. */
   private boolean awaitsNews(Status rejection) {
-    if (!String.valueOf(rejection.getDescription()).contains(Trust.UNKNOWN_AUTHORITY)
+    if (!String.valueOf(rejection.getDescription()).contains(Trust.NEWER_AUTHORITY)
         || pending.values().stream().allMatch(call -> call.request.hasGetSites())) {
       return false;
     } else if (othersAnswers == null) {

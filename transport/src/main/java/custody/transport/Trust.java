@@ -8,6 +8,7 @@ import com.google.common.cache.CacheBuilder;
 import com.google.common.collect.Comparators;
 import custody.api.Caller;
 import custody.api.Site;
+import custody.lineage.Authorities;
 import custody.lineage.Descriptions;
 import java.net.Socket;
 import java.security.GeneralSecurityException;
@@ -40,8 +41,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Trust {
   /** In the reason for refusing a certificate that a newer description of its site might allow. */
-  public static final String UNKNOWN_AUTHORITY =
-      "is not from an authority that the federation lists";
+  public static final String NEWER_AUTHORITY = "Its authority may be a newer one";
 
   /** When a certificate that is near its end expires. */
   public record Expiry(Caller holder, Instant time) {}
@@ -260,9 +260,17 @@ public final class Trust {
       CertPathValidator.getInstance("PKIX").validate(path, parameters);
       verified.put(issued, new Verified(wall.instant(), nanos.getAsLong()));
     } catch (GeneralSecurityException e) {
+      long newest =
+          Authorities.newestGeneration(Site.newBuilder().setTlsAuthority(authorities).build());
+      boolean isOlder = Authorities.generation(certificate.getIssuerX500Principal()) < newest;
       throw new CertificateException(
-          "the certificate of %s %s for %s: renew it, or update the federation file"
-              .formatted(caller, UNKNOWN_AUTHORITY, caller.site()),
+          "the certificate of %s is not from an authority that the federation lists for %s. %s"
+              .formatted(
+                  caller,
+                  caller.site(),
+                  isOlder
+                      ? "Its authority is an older one: renew it"
+                      : NEWER_AUTHORITY + ": update the federation file"),
           e);
     }
   }

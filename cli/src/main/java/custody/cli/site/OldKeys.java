@@ -56,7 +56,7 @@ record OldKeys(ConnectionOptions connection, Site own) {
                         SiteReports.askReplicas(
                             client, Sites.site(client.directory(), it), PATIENCE)))
             .toList();
-    if (answers.getFirst().stream().anyMatch(it -> it.error().contains(Trust.UNKNOWN_AUTHORITY))) {
+    if (answers.getFirst().stream().anyMatch(it -> it.error().contains(Trust.NEWER_AUTHORITY))) {
       return "%s runs with a certificate from an authority that these files lack"
           .formatted(own.getName());
     }
