@@ -18,6 +18,7 @@ import custody.core.term.Term;
 import custody.core.zone.ZoneState;
 import custody.lineage.Succession;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -117,19 +118,27 @@ final class Eraser {
     final Map<String, CopyRow> copies;
     final Map<String, SinkJob> heads;
     final EraseCopies.Builder erasures = EraseCopies.newBuilder();
+    final Map<String, List<String>> byZone = new TreeMap<>();
+    final Iterator<String> unsorted;
 
     Review(Map<String, CopyRow> copies, Map<String, SinkJob> heads) {
       this.copies = copies;
       this.heads = heads;
+      this.unsorted = copies.keySet().iterator();
     }
 
     void askHolders() {
-      var byZone = new TreeMap<String, List<String>>();
-      for (String job : copies.keySet()) {
+      while (unsorted.hasNext()) {
+        if (term.ruleTime().isUp()) {
+          term.ruleTime().later(this::askHolders);
+          return;
+        }
+        String job = unsorted.next();
         SinkJob atSink = heads.get(job);
         if (atSink == null || atSink.getHeadUnshipped()) {
           add(job);
-        } else if (hasEndedWithItsZone(atSink) || isKeptAgainstTheStayRule(atSink)) {
+        } else if (hasEndedWithItsZone(atSink)
+            || term.ruleTime().spend(() -> isKeptAgainstTheStayRule(atSink))) {
           erase(job);
         } else if (atSink.hasHead()) {
           byZone

@@ -182,9 +182,9 @@ final class Loans {
       return;
     }
     var erasures = EraseCopies.newBuilder();
-    for (int i = 0; i < JOBS_PER_TURN && isOver(loans.peek()); i++) {
+    for (int i = 0; i < JOBS_PER_TURN && isOver(loans.peek()) && !term.ruleTime().isUp(); i++) {
       CopyRow copy = copyOf(loans.remove());
-      if (copy != null && mayStayAsStandbyCopy(copy)) {
+      if (copy != null && term.ruleTime().spend(() -> mayStayAsStandbyCopy(copy))) {
         eraser.add(copy.getJob());
       } else if (copy != null) {
         erasures.addJobs(copy.getJob()).addSerials(copy.getSerial());

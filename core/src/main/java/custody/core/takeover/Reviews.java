@@ -2,13 +2,19 @@ package custody.core.takeover;
 
 import com.google.protobuf.ByteString;
 import custody.api.GetHeadsRequest;
+import custody.api.Head;
 import custody.api.Request;
 import custody.api.SinkJob;
 import custody.core.BacklogReads;
+import custody.core.term.RuleTime;
 import custody.core.zone.Copies;
 import custody.core.zone.Taker;
 import custody.core.zone.ZoneState;
+import custody.lineage.Succession;
+import java.util.ArrayDeque;
+import java.util.Iterator;
 import java.util.List;
+import java.util.Queue;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
@@ -19,8 +25,12 @@ final class Reviews {
   private static final int BATCHES_AT_ONCE = 24;
   private static final int MAX_PENDING_BATCHES = 64;
 
+  private record Unjudged(Iterator<SinkJob> jobs, Runnable review) {}
+
   private final Review.Context context;
   private final Deliveries deliveries;
+  private final Queue<Unjudged> awaitingRules = new ArrayDeque<>();
+  private boolean isAskingRules;
   private int underWay;
 
   Reviews(Review.Context context, Deliveries deliveries) {
@@ -77,6 +87,41 @@ final class Reviews {
             : jobs.stream()
                 .flatMap(job -> Stream.of(Copies.key(job.getJob()), Taker.keyOfPast(job.getJob())))
                 .toList();
-    new BacklogReads(context.term().host(), zone.store()).before(rows, () -> review.run(jobs, end));
+    new BacklogReads(context.term().host(), zone.store())
+        .before(rows, () -> afterRules(jobs, () -> review.run(jobs, end)));
+  }
+
+  /**
+   * A review decides all its jobs in one turn, and a rule may be slow. So the rules are asked
+   * ahead, which then remember their answers. They remember only a few batches', so one goes at a
+   * time.
+   */
+  private void afterRules(List<SinkJob> jobs, Runnable review) {
+    awaitingRules.add(new Unjudged(jobs.iterator(), review));
+    if (!isAskingRules) {
+      askRules();
+    }
+  }
+
+  private void askRules() {
+    isAskingRules = true;
+    RuleTime time = context.term().ruleTime();
+    ZoneState zone = context.term().state();
+    while (!awaitingRules.isEmpty()) {
+      Iterator<SinkJob> jobs = awaitingRules.element().jobs();
+      if (!jobs.hasNext()) {
+        awaitingRules.remove().review().run();
+      } else if (time.isUp()) {
+        time.later(this::askRules);
+        return;
+      } else {
+        Head head = jobs.next().getHead();
+        String holder = Succession.holder(head);
+        if (context.shard().absenceOf(holder) != null) {
+          var _ = time.spend(() -> zone.routing().objectionToCopy(head, holder, zone.name()));
+        }
+      }
+    }
+    isAskingRules = false;
   }
 }

@@ -9,6 +9,7 @@ import custody.api.PeerCall;
 import custody.api.Policy;
 import custody.api.RecordType;
 import custody.api.Request;
+import custody.knownbug.KnownBug;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -98,6 +99,18 @@ class LentStateTest extends Script {
     seconds(100);
 
     takeZ2OverInto(z3);
+  }
+
+  @Test
+  @KnownBug(value = "loan-ends-before-its-state-is-fetched", failsWith = "a state outside z2")
+  void soItDoesIfTheStandbyIsCutOffForLongerThanALoan() {
+    network.cut("z1", "z3");
+    moveAndWait(z1, z2);
+    seconds(80);
+
+    assertThat(z1.view().hasStateOf(JOB) || z3.view().hasStateOf(JOB))
+        .as("a state outside z2")
+        .isTrue();
   }
 
   @Test
