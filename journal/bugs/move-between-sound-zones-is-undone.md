@@ -19,3 +19,4 @@
 **Cost.** Nothing for a job whose last record is over a second old. A new leader knows nothing to be shipped until the log has caught up once, so if it is elected while the storage is away, every Seal carries its job's recent records.
 
 **What is left.** A record is still lost if every zone that has it is lost with the sink. That needs two lost zones, and a job that left one for the other and went on within two seconds of the log's failing. It also happens to a job that gets over 16 records in one stay while the log is away.
+`UnshippedFactsTest.soDoesOneThatMovedTwice…` shows the first. Left to try: send with each carried record the shard's position that confirmed it, so that any zone can tell when it is shipped. No bounded Seal covers the second, since no move may wait for the log.

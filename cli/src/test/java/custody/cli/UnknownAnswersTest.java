@@ -171,6 +171,26 @@ class UnknownAnswersTest {
   }
 
   @Test
+  void aPauseOrAnEndThatIsNotShippedIsNotShown() {
+    haveTheSinkSayBeforeShipping(job -> job.setPaused(true));
+    assertThat(sites.run("job list --zone=z01 --csv").exits(3).out()).contains("running or paused");
+
+    haveTheSinkSayBeforeShipping(job -> job.getHeadBuilder().setType(RecordType.RETIRE));
+    assertThat(sites.run("job send j --key=k --body=b").exits(3).err()).doesNotContain("has ended");
+  }
+
+  private void haveTheSinkSayBeforeShipping(Consumer<SinkJob.Builder> change) {
+    answer((request, reply) -> {
+      if (request.getGetHeads().getOnceShipped()) {
+        refuse(reply);
+      } else if (request.hasGetHeads()) {
+        change.accept(
+            reply.getGetHeadsBuilder().getJobsBuilder(0).setUnshipped(true).setHeadUnshipped(true));
+      }
+    });
+  }
+
+  @Test
   void aRetirementSaysThatItsInboxIsUnknown() {
     haltTheSink();
 

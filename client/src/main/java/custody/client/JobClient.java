@@ -270,6 +270,9 @@ public final class JobClient {
 
   private SinkJob unended() {
     SinkJob at = await(holders.lookUp(job));
+    if (at.getHeadUnshipped() && at.getHead().getType() == RecordType.RETIRE) {
+      at = await(client.sink().shippedHead(job));
+    }
     if (at.getReleased() || (at.getReservedBy().isEmpty() && !at.hasHead())) {
       throw Locator.unknown(job, at);
     } else if (!at.getStrandedBy().isEmpty()) {

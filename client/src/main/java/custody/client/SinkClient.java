@@ -91,6 +91,11 @@ public final class SinkClient {
         });
   }
 
+  /** The job as no recovery of its shard can undo it. It waits for the off-site log. */
+  public CompletableFuture<SinkJob> shippedHead(String job) {
+    return shard(client.directory().shards().siteOf(job)).shippedHead(job);
+  }
+
   /** Why a job of which the sink has no record may exist all the same, or "". */
   public static String doubtAbout(SinkJob job) {
     return job.getMayBeInCount() == 0

@@ -155,9 +155,13 @@ final class JobList {
     if (!silentSites.containsKey(Caller.SINK)) {
       try {
         List<String> ids = page.stream().map(JobInfo::getJob).toList();
+        List<CompletableFuture<SinkJob>> heads =
+            CustodyClient.await(client.sink().heads(ids)).stream()
+                .map(this::withLastingPause)
+                .toList();
         return Streams.zip(
             page.stream(),
-            CustodyClient.await(client.sink().heads(ids)).stream(),
+            heads.stream().map(CustodyClient::await).toList().stream(),
             (job, atSink) -> job.toBuilder().setPaused(atSink.getPaused()).build());
       } catch (CustodyException e) {
         silentSites.put(Caller.SINK, e);
@@ -165,6 +169,13 @@ final class JobList {
     }
     String problem = requireNonNull(silentSites.get(Caller.SINK)).getMessage();
     return page.stream().map(job -> job.toBuilder().setSinkProblem(problem).build());
+  }
+
+  /** A recovery of the sink could undo a pause that its off-site log lacks. */
+  private CompletableFuture<SinkJob> withLastingPause(SinkJob job) {
+    return job.getPaused() && job.getHeadUnshipped()
+        ? client.sink().shippedHead(job.getJob())
+        : CompletableFuture.completedFuture(job);
   }
 
   /** Whether the sink has a record of a job with exactly this id. */

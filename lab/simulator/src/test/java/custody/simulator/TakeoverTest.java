@@ -28,6 +28,7 @@ import custody.api.Shards;
 import custody.api.WriteOffReply;
 import custody.api.WriteOffRequest;
 import custody.core.Setting;
+import custody.knownbug.KnownBug;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
@@ -472,6 +473,23 @@ class TakeoverTest extends Script {
 
     offsite.heal();
     awaitTakeoverBy(z3);
+  }
+
+  @Test
+  @KnownBug(value = "takeover-stops-jobs-while-the-log-is-away", failsWith = "steps paid meanwhile")
+  void aJobPaysOnThoughTheStorageHangsJustAsItIsTakenOver() {
+    Network.Tap takeovers = takeOverUnjudged();
+    SimulatedOffsite offsite = requireNonNull(world.sinks.get(world.shards.indexOf(JOB)).offsite);
+    offsite.hang();
+    takeovers.deliver();
+    seconds(2);
+    network.heal();
+    long before = world.books.steps(JOB);
+    seconds(20);
+    long paid = world.books.steps(JOB) - before;
+    offsite.heal();
+
+    assertThat(paid).as("steps paid meanwhile").isPositive();
   }
 
   @Test

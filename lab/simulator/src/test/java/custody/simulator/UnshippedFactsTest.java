@@ -18,6 +18,7 @@ import custody.api.SinkJob;
 import custody.api.Site;
 import custody.api.SkipInstructionRequest;
 import custody.api.WriteOffRequest;
+import custody.knownbug.KnownBug;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -238,6 +239,18 @@ final class UnshippedFactsTest extends Script {
     recoverWithout("z1", "z2");
 
     assertThat(row(LOAN).getHead().getZone()).isEqualTo("z3");
+  }
+
+  @Test
+  @KnownBug(value = "move-between-sound-zones-is-undone", failsWith = "the recovered head's zone")
+  void soDoesOneThatMovedTwiceJustAsTheLogFailed() {
+    offsite.fail(100);
+    moveAndWait(z1, z2);
+    moveAndWait(z2, z3);
+
+    recoverWithout("z1", "z2");
+
+    assertThat(row(JOB).getHead().getZone()).as("the recovered head's zone").isEqualTo("z3");
   }
 
   @Test

@@ -1,6 +1,7 @@
 package custody.core.sink.restore;
 
 import static custody.api.Refusal.Code.DATA_LOSS;
+import static custody.api.Refusal.Code.DEADLINE_EXCEEDED;
 import static custody.api.Written.Result.PAID;
 import static custody.core.sink.PayingSink.step;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -9,6 +10,7 @@ import custody.api.ListPaymentsRequest;
 import custody.api.Mark;
 import custody.api.Reply;
 import custody.api.Request;
+import custody.api.SetSiteRequest;
 import custody.core.sink.PayingSink;
 import custody.knownbug.KnownBug;
 import java.util.List;
@@ -34,6 +36,23 @@ final class SnapshotTest {
     assertThat(snapshot.ledger.history().halted()).contains("the reader");
     assertThat(list(snapshot, early).getRefusal().getCode()).isEqualTo(DATA_LOSS);
     assertThat(list(sink, late).hasListPayments()).isTrue();
+  }
+
+  @Test
+  void aShardThatHasHaltedDoesNotRefuseADescriptionThatItTakes() {
+    var sink = new PayingSink();
+    sink.open("a");
+    PayingSink snapshot = sink.restarted();
+    var _ = sink.write(step("a", 1, 0));
+    snapshot.pass(50);
+    var _ = list(snapshot, list(sink, Mark.getDefaultInstance()).getListPayments().getMark());
+    var set = SetSiteRequest.newBuilder().setSite(snapshot.state.trust().sites().iterator().next());
+
+    List<Reply> replies = snapshot.ask(Request.newBuilder().setSetSite(set));
+    snapshot.settle();
+
+    assertThat(replies.getFirst().getRefusal().getMessage()).contains("has halted");
+    assertThat(replies.getFirst().getRefusal().getCode()).isEqualTo(DEADLINE_EXCEEDED);
   }
 
   @Test
