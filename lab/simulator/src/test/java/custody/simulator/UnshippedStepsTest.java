@@ -112,11 +112,12 @@ final class UnshippedStepsTest extends Script {
     offsite.fail(100);
     z1.operator.create("slow", "eu", 3_600_000, PayingJob.FOR_EVER).await();
     seconds(3);
-    Network.Tap writes =
-        network.hold(it -> it.body() instanceof Request request && request.hasWrite());
     recovery.run();
     offsite.heal();
-    seconds(10);
+    until(() -> z1.view().head("slow").getEpoch() == 2);
+    Network.Tap writes =
+        network.hold(it -> it.body() instanceof Request request && request.hasWrite());
+    seconds(5);
     offsite.fail(100);
     writes.deliver();
     seconds(10);
