@@ -132,7 +132,7 @@ class RefusalsTest {
 
   /** They make no call of their own, or only calls that single replicas answer. */
   private static final Set<String> NO_OPERATIONS =
-      Set.of("call", "exchange", "connect", "close", "replica", "vouch");
+      Set.of("keepMarksIn", "call", "exchange", "connect", "close", "replica", "vouch");
 
   @TempDir Path home;
   @AutoClose ScriptedFederation sites;

@@ -29,6 +29,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Consumer;
 
 /**
  * S10: retires jobs for operators, without erasing a state from which a step may have to be
@@ -43,7 +44,7 @@ final class Retirements {
   private static final String REASON = "to be retired";
   private static final int ASK_EVERY_MS = 200;
 
-  /** A job replays its steps as soon as it is paused, unless it has failed or has no worker. */
+  /** A job replays its steps at once, unless it has failed or has no worker. */
   private static final int REPLAY_PATIENCE_MS = 10_000;
 
   private static final String AWAITS_SINK =
@@ -65,7 +66,7 @@ final class Retirements {
     final String id;
     final List<Waiter> waiters = new ArrayList<>(1);
 
-    /** The recovery after which this leader last began an epoch of the job. */
+    /** The recovery after which this leader last had the job replay. */
     int startedAfter;
 
     long askAtMs = Long.MIN_VALUE;
@@ -79,12 +80,15 @@ final class Retirements {
 
   private final Term term;
   private final SinkLinks sink;
+  private final Consumer<ZoneJob> review;
   private final Map<String, Retirement> all = new HashMap<>();
 
   /** Those whose jobs are paused, and that wait for no answer. */
   private final Set<Retirement> idle = new LinkedHashSet<>();
 
-  Retirements(Term term, SinkLinks sink) {
+  /** {@code review} starts a job if it should run. */
+  Retirements(Term term, SinkLinks sink, Consumer<ZoneJob> review) {
+    this.review = review;
     this.term = term;
     this.sink = sink;
     term.state().retireWishes().forEach(wish -> onPaused(add(wish)));
@@ -135,7 +139,6 @@ final class Retirements {
       pause.setThenRetire(retire);
     }
     Retirement it = add(RetireWishes.of(job, retire));
-    it.startedAfter = sink.of(it.id).recoveries();
     term.proposals()
         .submit(
             Command.newBuilder().setChange(pause),
@@ -173,6 +176,7 @@ final class Retirements {
     all.remove(it.id);
     idle.remove(it);
     term.jobs().setRetiring(it.id, false);
+    review.accept(job(it));
     return it.waiters;
   }
 
@@ -259,9 +263,13 @@ final class Retirements {
 
   private void onUnreplayed(Retirement it, int recovery) {
     if (it.startedAfter < recovery && goesOn(it)) {
-      // A paused job writes nothing more, and its worker may not ask what it should replay.
+      // It may be running since an earlier recovery, and only a new epoch would start it again.
       it.startedAfter = recovery;
-      term.proposals().submit(Command.newBuilder().setChange(pause(job(it), it.wish.getRetire())));
+      term.jobs().replayBeforeRetire(it.id);
+      term.proposals()
+          .submit(
+              Command.newBuilder().setChange(pause(job(it), it.wish.getRetire())),
+              applied -> it.startedAfter = applied.leaves().length > 0 ? recovery : 0);
     }
     it.unreplayedSinceMs = Math.min(it.unreplayedSinceMs, term.nowMs());
     if (term.nowMs() - it.unreplayedSinceMs >= REPLAY_PATIENCE_MS && goesOn(it)) {

@@ -68,6 +68,11 @@ final class WorkersSink implements SinkView {
   }
 
   @Override
+  public boolean onlyAwaitsRetire(ZoneJob job) {
+    return jobs.onlyAwaitsRetire(job.id());
+  }
+
+  @Override
   public long lastStep(ZoneJob job) {
     return jobs.lastStep(job);
   }

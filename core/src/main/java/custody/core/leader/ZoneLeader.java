@@ -150,7 +150,7 @@ public final class ZoneLeader implements Leader {
     peersRotations = new PeersRotations(term, neighbours);
     retiredCopies = new RetiredCopies(term);
     sends = new SendHandler(term, sink, workers);
-    retirements = new Retirements(term, sink);
+    retirements = new Retirements(term, sink, workers::review);
     var zoneStatus =
         new ZoneStatus(
             term,

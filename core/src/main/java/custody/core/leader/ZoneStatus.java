@@ -107,10 +107,11 @@ record ZoneStatus(
 
   private JobInfo.Builder withRetirement(JobInfo.Builder held) {
     String retiring = retirements.describe(held.getJob());
-    return retiring.isEmpty()
-        ? held
-        : held.setProblem(
-            held.getProblem().isEmpty() ? retiring : held.getProblem() + "; " + retiring);
+    if (retiring.isEmpty()) {
+      return held;
+    }
+    boolean saysAll = held.getProblem().isEmpty() || term.jobs().onlyAwaitsRetire(held.getJob());
+    return held.setProblem(saysAll ? retiring : held.getProblem() + "; " + retiring);
   }
 
   @Override

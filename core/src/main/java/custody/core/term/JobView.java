@@ -28,6 +28,9 @@ public final class JobView {
   private final Map<String, List<BooleanSupplier>> watches = new HashMap<>();
   private final Set<String> retiring = new HashSet<>();
 
+  /** Those of them that have steps in doubt to replay. */
+  private final Set<String> replaying = new HashSet<>();
+
   JobView(ZoneJobs jobs, JobNotes notes, LongSupplier clock) {
     this.jobs = jobs;
     this.unlogged = notes.newColumn();
@@ -100,6 +103,19 @@ public final class JobView {
 
   public void setRetiring(String job, boolean isSo) {
     var _ = isSo ? retiring.add(job) : retiring.remove(job);
+    replaying.remove(job);
+  }
+
+  /**
+   * Whether no worker should start it. A start would only repeat its steps, even one that hangs.
+   */
+  public boolean onlyAwaitsRetire(String job) {
+    return isRetiring(job) && !replaying.contains(job);
+  }
+
+  /** Lets a job that is being retired run again, from its next change on. */
+  public void replayBeforeRetire(String job) {
+    replaying.add(job);
   }
 
   /** Runs the check now, and after each change to the job, until it returns true. */

@@ -425,7 +425,7 @@ final class Scheduler {
       if (quarantined && !setAside.contains(id)) {
         quarantine(id, "", () -> {});
       }
-    } else if (!quarantined && !isBusy(job)) {
+    } else if (!quarantined && !isBusy(job) && !sink.onlyAwaitsRetire(job)) {
       place(job);
     }
   }

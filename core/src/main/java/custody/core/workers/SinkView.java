@@ -28,6 +28,9 @@ public interface SinkView {
   /** Z2: whether the zone was restored, and may give the job's epoch to another worker. */
   boolean keepsEpoch(ZoneJob job);
 
+  /** S10: whether the job is being retired, and has nothing to replay. */
+  boolean onlyAwaitsRetire(ZoneJob job);
+
   long lastStep(ZoneJob job);
 
   /** S10: whether no loss of the job's shard can lose what it had decided at a mark's position. */

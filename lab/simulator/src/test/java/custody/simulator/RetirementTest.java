@@ -178,6 +178,20 @@ final class RetirementTest extends Script {
         .allMatch(call -> call.await().getRetireJob().getRetired());
   }
 
+  /** A step that hangs would cost its worker another thread. */
+  @Test
+  void noWorkerStartsTheJobAgain() {
+    Call retirement = retireWhileTheStorageIsAway();
+    assertThat(worker(z1).jobCount()).isZero();
+    z1.replaceLeader();
+    seconds(5);
+    assertThat(worker(z1).jobCount()).isZero();
+
+    offsite.heal();
+
+    assertThat(retirement.await().getRetireJob().getRetired()).isTrue();
+  }
+
   @Test
   void itWaitsUntilStepsInDoubtAreReplayed() {
     putStepsInDoubtThatZ2HasNoWorkerFor();
