@@ -26,3 +26,24 @@ By reading, small messages ignore the pace and get more parity beside a backlog,
 
 **On real processes it is still there,** with [one pace for the uplink](../one-clock.md). A drill made 15 moves a second among three zones, through such a link to three shards, with the proxy's queue raised to 1 s. It ran once, on four busy cores.
 After a cut of 10 s, the longest stall was 26 s, and the slowest move took 35 s in all. Promise 4 allows 30 s after the heal. Three streams won trials of gRPC in that time, so the trials still add to the load. One pace for a process cannot slow the small messages of nine.
+
+## In 0.6.0
+
+Two changes halve the stall.
+
+- A small message that is already late, and is one of many, goes with no parity. Its copy had doubled the backlog.
+- After a cut, a link is not judged to lag for as long again, up to 10 s. So no speed test takes the link from the backlog. That respite comes at most once a minute, or a path that kept falling silent would never be left.
+
+| Longest stall after the heal, s | Before | After |
+| --- | --- | --- |
+| Simulated, a cut of 10 s | 9 to 13 | 5 to 9 |
+| Simulated, a cut of 30 s | 23 to 32 | 16 to 20 |
+| The drill above with the proxy's usual queue of 50 ms, once each | 19.6 | 10.1 |
+
+The simulated figures are of three seeds, two queues and two sizes of message, and of a first form that also dropped the parity of lone messages. In the drill three streams left UDP before, and none after.
+
+**Test.** `RecoveryTest.aCutsBacklogCrossesANarrowLinkWithoutCopiesOrSpeedTests` failed before.
+
+**What failed.** With no parity for any late message, a quiet link that loses in bursts missed its bound (`norOnAQuietLink`). Also leaving it out of fresh messages, while the path met a long queue, gained a second at most.
+
+**Still open.** Every process begins at its first rate after a cut, so the link is still offered several times what it carries. The stall grows with the cut.

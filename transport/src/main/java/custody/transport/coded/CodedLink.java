@@ -45,10 +45,19 @@ public final class CodedLink {
     }
   }
 
+  /** After a cut, a speed test would only take a narrow link from the backlog. */
+  private static final long LEAST_CUT_US = 2_000_000;
+
+  private static final long LONGEST_RESPITE_US = 10_000_000;
+
+  /** A path that keeps falling silent must still be found to lag. */
+  private static final long RESPITE_EVERY_US = 60_000_000;
+
   private final Crowd crowd;
   private final CodedSender sender;
   private final CodedReceiver receiver;
   private long heardAt;
+  private long caughtUpAt = Long.MIN_VALUE;
   private long dueAt = Long.MAX_VALUE;
 
   /** For how long this process has been late with its part, since the link was last heard. */
@@ -117,12 +126,16 @@ public final class CodedLink {
    * protocol, and the link is then useless.
    */
   public void receive(Datagram datagram, long now) {
+    long silentUs = sender.askingUs(now);
     receiver.accept(datagram, now);
     sender.onHeard(datagram, now);
+    if (silentUs >= LEAST_CUT_US && !isSilent(now) && now >= caughtUpAt + RESPITE_EVERY_US) {
+      caughtUpAt = now + Math.min(silentUs, LONGEST_RESPITE_US);
+    }
     noteStall(now);
-    // Neither a cut nor a wait for a core is lag.
+    // Neither a cut, nor its backlog, nor a wait for a core is lag.
     long heardUs =
-        isSilent(now) ? 0 : Math.clamp(now - heardAt - stalledUs, 0, CodedSender.SILENT_US);
+        isSilent(now) || now < caughtUpAt ? 0 : Math.clamp(now - heardAt - stalledUs, 0, CodedSender.SILENT_US);
     heardAt = now;
     stalledUs = 0;
     sender.noteLag(heardUs);

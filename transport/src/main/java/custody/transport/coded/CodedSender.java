@@ -37,6 +37,9 @@ final class CodedSender {
   /** Late messages have one turn in so many, so that nothing starves them. */
   private static final int TURNS = 4;
 
+  /** A quiet link has no more unconfirmed. */
+  private static final int FEW_PIECES = 8;
+
   /** Of TCP, IP and TLS, in a full packet. */
   private static final double TCP_WIRE_BYTES_PER_BYTE = 1.04;
 
@@ -255,7 +258,8 @@ final class CodedSender {
       ask(reportUs + FIRST_PROBE_US, now);
     }
     var datagram = Datagram.newBuilder().setShard(piece.nextShard()).setReply(!isAsking());
-    long restUs = piece.onSent(path.nextSequence(), path, isUrgent, now);
+    boolean isAmongMany = unsentPromptBytes > 0 || unconfirmed.size() > FEW_PIECES;
+    long restUs = piece.onSent(path.nextSequence(), path, isUrgent, isAmongMany, now);
     blockage.onSent(piece);
     boolean hasRider = receiver.canRideWith(datagram.getShard().getData().size());
     write(
@@ -401,7 +405,12 @@ final class CodedSender {
   }
 
   boolean isSilent(long now) {
-    return now - askingSince > SILENT_US;
+    return askingUs(now) > SILENT_US;
+  }
+
+  /** For how long it has waited for news of what it has sent. It is negative if it is not asking. */
+  long askingUs(long now) {
+    return now - askingSince;
   }
 
   long unsentBytes() {

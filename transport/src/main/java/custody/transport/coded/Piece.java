@@ -125,11 +125,15 @@ final class Piece {
   }
 
   /** Returns how long to rest before the next shard. */
-  long onSent(long sequence, Path path, boolean isUrgent, long now) {
+  long onSent(long sequence, Path path, boolean isUrgent, boolean isAmongMany, long now) {
     lastSequence = sequence;
     if (round == null) {
       round =
           new Round(needed, cut.parts(), path.odds(needed, isUrgent, now), message.inBackground);
+      // It is too late to be saved a second trip, and its parity would only hold up the others.
+      if (isAmongMany && message.bytes.length <= WaitingPieces.URGENT_BYTES && message.isLate(now)) {
+        round.leaveOutParity();
+      }
     }
     return round.onSent(sequence);
   }

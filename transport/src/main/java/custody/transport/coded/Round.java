@@ -39,6 +39,7 @@ final class Round {
   private int sent;
   private int groupEnd;
   private boolean isOver;
+  private boolean hasParity = true;
 
   /** The message's pieces share its risk. */
   Round(int needed, int pieces, Odds odds, boolean inBackground) {
@@ -53,8 +54,17 @@ final class Round {
     groupEnd = needed + 1;
   }
 
+  /** Sends only the shards that the receiver lacks. */
+  void leaveOutParity() {
+    hasParity = false;
+  }
+
   /** Returns how long to rest before the next shard. */
   long onSent(long sequence) {
+    if (!hasParity) {
+      isOver = ++sent >= needed;
+      return 0;
+    }
     odds.onSent(sequence);
     double risk = odds.risk() / riskAllowed;
     double wanted = (needed <= MOST_SHARDS_REPEATED ? SMALL_GROUP_RISK : GROUP_RISK)[group];

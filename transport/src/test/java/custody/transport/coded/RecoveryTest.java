@@ -98,6 +98,37 @@ class RecoveryTest {
     }
   }
 
+  /** The same processes have 30 s of messages to send. With no parity, those need about 9 s. */
+  @Test
+  void aCutsBacklogCrossesANarrowLinkWithoutCopiesOrSpeedTests() {
+    Wire back = wan.new Wire();
+    for (Wire wire : List.of(out, back)) {
+      wire.mbit = 2;
+      wire.queueUs = SECOND;
+      wan.after(20 * SECOND, () -> wire.cutUntil = wan.now + 30 * SECOND);
+    }
+    List<Crowd> shards = List.of(new Crowd(), new Crowd(), new Crowd());
+    var ends = new ArrayList<End>();
+    var flows = new ArrayList<Flow>();
+    for (int process = 0; process < 9; process++) {
+      var crowd = new Crowd();
+      for (Crowd shard : shards) {
+        End end = wan.connect(crowd, out, shard, back, 340 * MS);
+        end.peer().link.waitForPeer();
+        end.peer().replyWith(100);
+        ends.add(end);
+        flows.add(end.sendFor(50 * SECOND, 6, () -> 300));
+      }
+    }
+    wan.run(50 * SECOND);
+
+    for (int second = 0; second < 13; second++) {
+      wan.run(SECOND);
+      assertThat(ends).as("links that lag").noneMatch(end -> end.link.health(wan.now).lags());
+    }
+    assertThat(flows).as("backlogs").allMatch(flow -> flow.tookUs.size() == flow.sent);
+  }
+
   /** Five workers use over half of a narrow link, and each has a backlog from a cut. */
   @Test
   void theParityOfSmallMessagesLeavesANarrowLinksBacklogsRoom() {
