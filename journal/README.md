@@ -140,6 +140,7 @@ Each note records one design decision: the problem, the options with their numbe
 | [short-of-cpu](short-of-cpu.md) | The loop that made a busy machine collapse |
 | [starved-leaders](starved-leaders.md) | What a leader does while it is starved, and cheaper restarts |
 | [patient-links](patient-links.md) | What a starved replica sent on its links, and why it now waits longer |
+| [sealing-less](sealing-less.md) | Why a starved zone gathers its moves while others are stalled |
 | [two-cores](two-cores.md) | Restarting on two cores |
 | [putting-off-optimizing](putting-off-optimizing.md) | Making the JVM's compiler wait. It is not in the product |
 | [collectors](collectors.md) | The garbage collector and its flags |

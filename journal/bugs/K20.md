@@ -117,3 +117,7 @@ Shortly before 0.4.0, [two runs on 32 cores](../release-figures.md#faults-and-in
 [A second round](../starved-leaders.md) ended the collapse in a model of 8 zones, but not at full size. There one run on 32 cores stalled for 35 s.
 
 [A third round](../patient-links.md) made a starved replica probe and dial less. The bug is still open: one run on 32 cores stalled for 18.8 s, and one on 20 collapsed. Restarted JVMs need more CPU than the machine has left.
+
+## In 0.6.0
+
+[A starved zone seals less](../sealing-less.md). In a model of 8 zones on four cores, the longest stall fell from 123 s to 40. The bug is still open there.

@@ -51,7 +51,7 @@ public final class MoveRoute {
     this.term = term;
     this.all = all;
     this.neighbour = neighbour;
-    this.pace = new Pace(term, all.sealing, all.uplink, neighbour, all.destinations().sink());
+    this.pace = new Pace(term, all, neighbour);
     this.waiting = new Waiting(term, all, this);
     this.admission = new Admission(term, neighbour, all.destinations().sink());
     this.ahead = new AheadStream(term, all.peeks(), all.unstored, neighbour);

@@ -49,6 +49,7 @@ public final class Moves {
   private record Settled(ZoneJob job, Transfer transfer) {}
 
   final Sealing sealing = new Sealing();
+  final Shortage shortage;
   final UplinkRoom uplink;
   final UnstoredStates unstored;
 
@@ -80,6 +81,7 @@ public final class Moves {
 
   public Moves(Term term, Neighbours neighbours, Destinations destinations, Workers workers) {
     this.term = term;
+    this.shortage = new Shortage(term);
     this.uplink = new UplinkRoom(term, sealing);
     this.unstored = new UnstoredStates(term.host().memoryBytes() / 4);
     this.ticks = new Rota(term.host());
@@ -590,6 +592,7 @@ public final class Moves {
   public void tick() {
     ticks.serve(busy, MoveRoute::tick);
     busy.removeIf(MoveRoute::isIdle);
+    shortage.tick(busy, routes.size());
     unstored.tick(term.nowMs());
   }
 

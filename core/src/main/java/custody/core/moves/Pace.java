@@ -35,7 +35,11 @@ final class Pace {
   /** A window that has not been measured for so long says nothing of the link as it is now. */
   private static final int WINDOW_LASTS_MS = 5000;
 
+  /** In a {@link Shortage}, a route may start runs for this long at a time. */
+  private static final int TURN_MS = 50;
+
   private final Term term;
+  private final Shortage shortage;
   private final Sealing sealing;
   private final UplinkRoom uplink;
   private final Neighbour neighbour;
@@ -50,13 +54,15 @@ final class Pace {
       Stream.generate(MoveBytes::new).limit(Shards.MOST).toArray(MoveBytes[]::new);
 
   private long windowMeasuredMs;
+  private long turnBeganMs = Long.MIN_VALUE / 2;
 
-  Pace(Term term, Sealing sealing, UplinkRoom uplink, Neighbour neighbour, SinkLinks sink) {
+  Pace(Term term, Moves all, Neighbour neighbour) {
     this.term = term;
-    this.sealing = sealing;
-    this.uplink = uplink;
+    this.shortage = all.shortage;
+    this.sealing = all.sealing;
+    this.uplink = all.uplink;
     this.neighbour = neighbour;
-    this.sink = sink;
+    this.sink = all.destinations().sink();
   }
 
   static Window newWindow() {
@@ -70,6 +76,8 @@ final class Pace {
     }
     if (sink.isBehind() || (traffic == Traffic.BACKLOG && neighbour.room().isCongested())) {
       return Limit.SINK;
+    } else if (awaitsTurn()) {
+      return Limit.SENDER;
     } else if (!linkHasRoom(traffic) && !isTrusted(traffic)) {
       return Limit.LINK;
     } else if (!destinationHasRoom(traffic) && !isTrusted(traffic)) {
@@ -78,6 +86,11 @@ final class Pace {
     // A flood of requests towards one zone leaves the others a run's worth each.
     boolean isModest = traffic == Traffic.SMALL && unsent.of(traffic) < Run.MAX_BYTES;
     return isModest || sealing.hasRoom(traffic) ? null : Limit.SENDER;
+  }
+
+  boolean awaitsTurn() {
+    long sinceMs = term.nowMs() - turnBeganMs;
+    return sinceMs >= TURN_MS && sinceMs < shortage.gapMs();
   }
 
   /** Whether the link will have sent all that is ahead of a run by the time that it is sealed. */
@@ -163,6 +176,9 @@ final class Pace {
   }
 
   void onStopped(Move move) {
+    if (term.nowMs() - turnBeganMs >= Math.max(TURN_MS, shortage.gapMs())) {
+      turnBeganMs = term.nowMs();
+    }
     sealing.onStopped(move);
     unsent.add(move);
     move.isUnsent = true;

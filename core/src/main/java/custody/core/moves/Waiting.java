@@ -125,6 +125,8 @@ final class Waiting {
       return "the sink, which is behind with earlier moves";
     } else if (route.neighbour().hasUnheardPolicy()) {
       return zone + "'s new policy";
+    } else if (route.pace().awaitsTurn()) {
+      return "its turn, since this zone is short of CPU and other moves have stalled";
     }
     return "earlier moves to " + zone;
   }

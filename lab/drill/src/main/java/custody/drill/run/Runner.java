@@ -66,7 +66,7 @@ final class Runner implements AutoCloseable {
         new Calls(operator, recorder, Long.toString(Clock.nowUs() / 1000, 36), new LostZones());
     probes = new Probes(calls, clients.workers(), scenario.shards());
     lookout = new Lookout(observer, recorder, scenario);
-    underway = new Underway(recorder);
+    underway = new Underway(recorder, narrator);
     traffic = new Traffic(scenario, stage, calls, probes, start, underway::onProgress);
   }
 
@@ -227,10 +227,10 @@ final class Runner implements AutoCloseable {
       if (warmingUp && line.atUs() >= warmupUs) {
         warmingUp = false;
         Clock.sleepUntil(begunUs + warmupUs);
-        underway.add(CompletableFuture.runAsync(stage::startMeter, Thread::startVirtualThread));
+        underway.add("meter", CompletableFuture.runAsync(stage::startMeter, Thread::startVirtualThread));
       }
       Clock.sleepUntil(cue.dueUs());
-      underway.add(traffic.issue(cue, line.op()));
+      underway.add(line.op().getClass().getSimpleName(), traffic.issue(cue, line.op()));
       if (line.op() instanceof Op.Fault fault) {
         lastHealUs = Math.max(lastHealUs, cue.dueUs() + fault.forMs() * 1000);
       }

@@ -1,31 +1,39 @@
 package custody.drill.run;
 
+import com.google.common.collect.Multiset;
+import com.google.common.collect.ConcurrentHashMultiset;
 import com.google.common.base.Throwables;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
 
 /** Counts the lines that have been issued and have not ended. */
 final class Underway {
   private static final long POLL_INTERVAL_US = 10_000;
+  private static final long TELL_EVERY_US = 15_000_000;
 
   private final Recorder recorder;
-  private final AtomicLong count = new AtomicLong();
+  private final Consumer<String> narrator;
+
+  /** By the name of each line's operation. */
+  private final Multiset<String> lines = ConcurrentHashMultiset.create();
+
   private volatile long progressedUs;
 
-  Underway(Recorder recorder) {
+  Underway(Recorder recorder, Consumer<String> narrator) {
     this.recorder = recorder;
+    this.narrator = narrator;
   }
 
-  void add(CompletableFuture<?> line) {
-    count.incrementAndGet();
+  void add(String op, CompletableFuture<?> line) {
+    lines.add(op);
     var _ =
         line.whenComplete((_, error) -> {
           if (error != null) {
             recorder.problem(Throwables.getRootCause(error).toString());
           }
           onProgress();
-          count.decrementAndGet();
+          lines.remove(op);
         });
   }
 
@@ -36,9 +44,14 @@ final class Underway {
   /** Waits until none is left, or nothing has progressed for this long. Returns how many are. */
   long await(Duration patience) {
     onProgress();
-    while (count.get() > 0 && Clock.nowUs() - progressedUs < patience.toNanos() / 1000) {
+    long toldUs = Clock.nowUs();
+    while (!lines.isEmpty() && Clock.nowUs() - progressedUs < patience.toNanos() / 1000) {
+      if (Clock.nowUs() - toldUs >= TELL_EVERY_US) {
+        toldUs = Clock.nowUs();
+        narrator.accept("Still waiting for these lines: " + lines);
+      }
       Clock.sleepUntil(Clock.nowUs() + POLL_INTERVAL_US);
     }
-    return count.get();
+    return lines.size();
   }
 }
