@@ -194,7 +194,10 @@ final class RowCopier {
       if (!uncompared.isRunning()) {
         uncompared.start();
       }
-      if (isOutOfRoom() && !storage.rows().snapshot().hasPosition()) {
+      if (!isCompact && isOutOfRoom() && !storage.rows().snapshot().hasPosition()) {
+        // It has long missed erasures, and has no room to find out which.
+        rows.emptyPurgedTablesFrom(ByteString.EMPTY);
+        rows.flush();
         freeRoom(rows);
       }
       boolean isComplete = !isOutOfRoom() && receive(source, rows);
@@ -319,11 +322,9 @@ final class RowCopier {
   }
 
   private void freeRoom(Incoming rows) throws IOException {
-    if (!isCompact) {
-      directory.eraseDamaged();
-      rows.compact();
-      isCompact = true;
-    }
+    directory.eraseDamaged();
+    rows.compact();
+    isCompact = true;
   }
 
   private Changes read(CopyCall call)
