@@ -6,7 +6,8 @@ import java.util.Collection;
 
 /**
  * Has a zone seal little while it is starved of CPU and its moves stall. An unsealed job pays on,
- * and the restarts that end the stalls need the cores. journal/sealing-less.md has the measurements.
+ * and the restarts that end the stalls need the cores. journal/sealing-less.md has the
+ * measurements.
  *
  * <p>It cannot tell a starved peer from a dead one, so each route still gets its turn. The moves
  * that have gathered by then share their entries and messages.

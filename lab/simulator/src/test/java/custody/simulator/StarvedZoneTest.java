@@ -1,9 +1,9 @@
 package custody.simulator;
 
-import custody.api.RecordType;
 import static custody.api.MoveReply.Outcome.DONE;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import custody.api.RecordType;
 import custody.api.Shards;
 import custody.core.Leader;
 import java.util.ArrayList;

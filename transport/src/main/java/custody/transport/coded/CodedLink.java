@@ -135,7 +135,9 @@ public final class CodedLink {
     noteStall(now);
     // Neither a cut, nor its backlog, nor a wait for a core is lag.
     long heardUs =
-        isSilent(now) || now < caughtUpAt ? 0 : Math.clamp(now - heardAt - stalledUs, 0, CodedSender.SILENT_US);
+        isSilent(now) || now < caughtUpAt
+            ? 0
+            : Math.clamp(now - heardAt - stalledUs, 0, CodedSender.SILENT_US);
     heardAt = now;
     stalledUs = 0;
     sender.noteLag(heardUs);

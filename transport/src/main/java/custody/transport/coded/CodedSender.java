@@ -408,7 +408,9 @@ final class CodedSender {
     return askingUs(now) > SILENT_US;
   }
 
-  /** For how long it has waited for news of what it has sent. It is negative if it is not asking. */
+  /**
+   * For how long it has waited for news of what it has sent. It is negative if it is not asking.
+   */
   long askingUs(long now) {
     return now - askingSince;
   }

@@ -131,7 +131,9 @@ final class Piece {
       round =
           new Round(needed, cut.parts(), path.odds(needed, isUrgent, now), message.inBackground);
       // It is too late to be saved a second trip, and its parity would only hold up the others.
-      if (isAmongMany && message.bytes.length <= WaitingPieces.URGENT_BYTES && message.isLate(now)) {
+      if (isAmongMany
+          && message.bytes.length <= WaitingPieces.URGENT_BYTES
+          && message.isLate(now)) {
         round.leaveOutParity();
       }
     }

@@ -227,7 +227,8 @@ final class Runner implements AutoCloseable {
       if (warmingUp && line.atUs() >= warmupUs) {
         warmingUp = false;
         Clock.sleepUntil(begunUs + warmupUs);
-        underway.add("meter", CompletableFuture.runAsync(stage::startMeter, Thread::startVirtualThread));
+        underway.add(
+            "meter", CompletableFuture.runAsync(stage::startMeter, Thread::startVirtualThread));
       }
       Clock.sleepUntil(cue.dueUs());
       underway.add(line.op().getClass().getSimpleName(), traffic.issue(cue, line.op()));

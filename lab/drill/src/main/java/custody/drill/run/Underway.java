@@ -1,8 +1,8 @@
 package custody.drill.run;
 
-import com.google.common.collect.Multiset;
-import com.google.common.collect.ConcurrentHashMultiset;
 import com.google.common.base.Throwables;
+import com.google.common.collect.ConcurrentHashMultiset;
+import com.google.common.collect.Multiset;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
