@@ -13,4 +13,6 @@ The zone answers `unprotected` as soon as no standby can take the copy, or after
 
 **Tests.** `StandbyCopiesTest.byDefaultACreateWaits…` and `LentStateTest`. Each fails without its fix.
 
+**An import.** Eight imports of 10,000 small jobs took turns, with all 11 processes on four cores of a busy machine and no link delay. After a first run of 15.8 s, which included the JVMs' warming up, those that waited took 9.6, 7.7 and 6.5 s. Those that did not took 7.3, 7.6, 5.7 and 5.4 s. So waiting costs about a quarter.
+
 **Cost.** A create takes a round trip to the standby, one from there to the sink, and two commits more. A sender without standbys writes and erases one more row for each job that it sends to a zone with standbys. The state leaves its disks a few seconds later, or 75 s at most.

@@ -10,4 +10,5 @@
 
 **Cost.** The sink grows by all old records, and by a row of about 40 bytes for each. Each zone sends its whole history once, including the records that the sink has already. Records of a zone that was destroyed before this stay lost, unless another zone has copies.
 
-**Tests.** `TakeoverTest.aJobFromBeforeTheUpgradeKeepsItsLineageWithoutItsZone`, which failed before. `OldRecordsTest` adds format 7, elections, a recovery of the sink half way, a lost zone and a restored one. The seeds no longer excuse a record from before an upgrade, unless its zone is lost.
+**Tests.** `UpgradeIT` opens data of format 1, writes off the zone that created every job, and passes `audit`. So did a takeover on real processes, after an upgrade from 0.4.1 by way of 0.5.0.
+`TakeoverTest.aJobFromBeforeTheUpgradeKeepsItsLineageWithoutItsZone`, which failed before. `OldRecordsTest` adds format 7, elections, a recovery of the sink half way, a lost zone and a restored one. The seeds no longer excuse a record from before an upgrade, unless its zone is lost.

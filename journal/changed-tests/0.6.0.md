@@ -14,6 +14,8 @@ A fourth found `OldFilesTest`, `SilentZoneTest`, `SendAheadTest`, `RunbookIT` an
 | `DrainedKindsTest.liveJobsStayOnlyIfMany…` | 12 of 20 live jobs stay, where none did |
 | `LentStateTest` | A loan is gone after 77 s, where it was 45, also through four elections. One that has its copy is gone within 10 s |
 | `DeliveryTest.aJobThatTheBankKeepsFailing…` | The lag counts the delayed job. That other jobs are under a second behind is now read from the place and the ledger |
+| `planted:write-off-final-too-soon` | A script in `WriteOffStagesTest` catches it, since the fixed seeds did so only by luck. So no planted bug now shows that seeds catch this mistake by `EXACT_WRITE_OFF` |
+| `StateInDoubtTest.anyOtherZonesState…` | The operator gives the job up for z2 as well as z3. The sink has lost the note that dropped z2, so z2 still counts as a closed standby there, and `--give-up` covers both |
 | `NodeWorkerIT` | A drain with a failed canary exits with 1 |
 | `ShardsIT` | `job show` with a dead shard exits with 3, and says "running or paused" |
 | `OldFilesTest` | The only replica of a shard may not stop |

@@ -67,6 +67,16 @@ class UpgradeIT {
         assertThat(paths).isEmpty();
       }
       eventually(() -> cluster.ok("status"));
+      checkHistoryOutlivesZ01(cluster);
+    }
+  }
+
+  /** Z8: z01 has written every Create, and the sink had only their hashes. */
+  private static void checkHistoryOutlivesZ01(Cluster cluster) {
+    try (var processes = cluster.processes()) {
+      processes.nodes("z01").forEach(processes::kill);
+      cluster.ok("federation", "write-off", "z01", "--accept-risk", "--force");
+      eventually(() -> cluster.ok("audit"));
     }
   }
 
