@@ -57,8 +57,10 @@ public final class PaymentsCommand implements Runnable {
   }
 
   private void keepMarks(CustodyClient client) {
-    Path folder = connection.home().federationFile().resolveSibling(".marks");
-    if ((folder.toFile().mkdir() || Files.isDirectory(folder)) && Files.isWritable(folder)) {
+    // A copy of the file may describe a rehearsal, whose shards have the same keys.
+    Path file = connection.home().federationFile();
+    Path folder = file.resolveSibling(".marks").resolve(file.getFileName());
+    if ((folder.toFile().mkdirs() || Files.isDirectory(folder)) && Files.isWritable(folder)) {
       client.keepMarksIn(folder);
     } else {
       System.err.printf(

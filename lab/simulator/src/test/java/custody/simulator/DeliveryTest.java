@@ -391,6 +391,20 @@ final class DeliveryTest extends Script {
     z2.operator.retire(LIVE).await();
   }
 
+  @Test
+  void aMarkFromARehearsalOfARecoveryHaltsNothing() {
+    begin();
+    Runnable unclaim = offsite.snapshot();
+    offsite.claim(/* importsDatabase= */ false);
+    Mark ofRehearsal = offsite.lastFile().getMark();
+    unclaim.run();
+
+    assertThat(list(ofRehearsal).getRefusal().getMessage()).contains("a copy of the sink");
+
+    seconds(2);
+    assertThat(sink.hasHalted()).isFalse();
+  }
+
   private Reply list(Mark mark) {
     var list = ListPaymentsRequest.newBuilder().setMark(mark);
     return call(Request.newBuilder().setListPayments(list)).await();

@@ -9,6 +9,7 @@ import custody.api.Reply;
 import custody.api.Request;
 import custody.core.Answer;
 import custody.core.Inputs;
+import custody.core.Refused;
 import custody.core.queries.Turns;
 import custody.core.sink.Ledger;
 import custody.core.sink.archive.ArchiveReader;
@@ -93,6 +94,7 @@ public final class PaymentReads {
     gate.requireOpenFor(read.request());
     try {
       ListPaymentsRequest request = read.request().getListPayments();
+      requireMarkOf(request);
       switch (read.reach()) {
         case ALL_ONCE_SHIPPED -> answer(read, page(request), answer);
         case SHIPPED -> answer.send(marked(shippedPage(request)));
@@ -113,6 +115,20 @@ public final class PaymentReads {
                   refused -> answer.send(refused.reply()), () -> list(again, answer)));
     }
     return false;
+  }
+
+  /** R14. Delivery goes on without its mark, since it goes back and posts the same ids (D1). */
+  private void requireMarkOf(ListPaymentsRequest list) {
+    if (list.getMark().getPosition() != 0
+        && !list.getAllowIncomplete()
+        && list.getDeliveryTurn() == 0
+        && !ledger.history().contains(list.getMark())) {
+      throw Refused.dataLoss(
+          "the sink lacks payments that this reader has got, so it could give their steps again. It"
+              + " was restored, founded anew, or recovered from a log that had lost its end. Or the"
+              + " reader's mark, which `custody payments` keeps in .marks, is from a copy of the sink."
+              + " See \"Readers\" in docs/restored-sink.md");
+    }
   }
 
   private ListPaymentsReply.Builder page(ListPaymentsRequest request) {

@@ -5,6 +5,7 @@ import custody.api.Caller;
 import custody.api.ListPaymentsRequest;
 import custody.api.Losses;
 import custody.api.Mark;
+import custody.api.Marks;
 import custody.api.Reply;
 import custody.api.Request;
 import custody.core.Answer;
@@ -78,23 +79,14 @@ public final class MarkHandler {
   }
 
   /**
-   * A reader gets only what is shipped, so even a recovery must not have lost its mark. Delivery
-   * goes on after one that has, since it goes back by itself and posts the same ids (D1).
+   * A reader's mark halts a restored shard. After any recovery it may be from a rehearsal on a copy
+   * of the log, so {@code PaymentReads} then only refuses that reader.
    */
   private void checkReader(Caller caller, ListPaymentsRequest list) {
-    Mark mark = list.getMark();
-    if (mark.getPosition() == 0 || list.getAllowIncomplete()) {
-      return;
-    }
-    boolean hasIt =
-        history.predatesRecovery(mark)
-            ? history.contains(mark)
-            : isInHistory("the reader " + caller, mark);
-    if (!hasIt && list.getDeliveryTurn() == 0) {
-      throw Refused.dataLoss(
-          "the sink lacks payments that it gave this reader, so it could give their steps again. It"
-              + " was founded anew, or recovered from a log that had lost its end. See \"Readers\" in"
-              + " docs/restored-sink.md");
+    if (!list.getAllowIncomplete()
+        && !history.wasRecovered()
+        && Marks.recovery(list.getMark()) == 0) {
+      var _ = isInHistory("the reader " + caller, list.getMark());
     }
   }
 
