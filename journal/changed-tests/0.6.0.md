@@ -47,6 +47,8 @@ These keep their assertions, unless the row says otherwise.
 | `AuditIT`, `ExportIT`, `OffsiteLogIT` | A retired job has one more record and epoch. While the storage is away it is paused, and not retired | A retirement begins with a pause |
 | `UnshippedFactsTest.aPauseAndARetirement…` | The storage fails once the zone has written the Retire | The same |
 | `RecoveryIT` | It expects a refusal of the log's old copy, and then gives `--lost-end` | A recovery checks the log's end against the zones |
+| `DeliveryIT`, `RecoveryIT` | `status` says that steps in doubt are still open, and not that nobody has paid them | A log may have lost its end |
+| `RefusalsTest` | `keepMarksIn` is listed as no operation | It calls no site |
 | `RollingUpgradeIT` | It starts from 0.5.0 | That is the last release. Older data opens by a stop, which the tests of released data cover |
 | The simulator's scripts | They create with `no_wait_for_copy`. Seeds use the default | A create waits for its copy |
 | `UnknownAnswersTest.aListFromASinkThatIsTooOldFails`, `ShardedSinkTest.aShardThatCannotCount…`, `CustodyClientTest.aLeaderOfTheLastRelease…`, `ZoneReportsTest.aLeaderOf041…` | They are gone. `ProtocolTest.noStreamRunsToALeaderBefore050` replaces them | No call reaches such a release |
@@ -56,6 +58,7 @@ These keep their assertions, unless the row says otherwise.
 
 - `LiveBooks` lets a sleeping job's step come before its instant if 250 or more instructions wait for it. Only the test of a backlog sends them.
 - The check of a record accepts a retirement's pause, only in a zone that was asked to retire that job.
+- `LedgerReader` shows its newest mark with each call, as a reader now should. Its checks are the same, but a shard now refuses a reader that got lost steps, so seeds no longer cover a reader with no mark.
 - In seeds, the operator opens a closed standby that holds a write-off up, or gives up if a drain forbids that.
 
 ## Scripts of bugs

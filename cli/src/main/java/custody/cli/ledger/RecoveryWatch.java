@@ -165,7 +165,7 @@ final class RecoveryWatch {
     String moved =
         recovery.getImportsDatabase()
             ? "which the database lacks and a reader may have got"
-            : "for which no reader or database has moved money";
+            : "which the bank or a reader has got only if the log had lost its end";
     print(
         recovery.getStepsInDoubt() == 0
             ? "No step is in doubt."

@@ -179,7 +179,7 @@ class DeliveryIT {
   }
 
   private void closeTheStepsInDoubt() throws IOException {
-    cluster.run("status", "sink").exits(1).says("steps in doubt that nobody has paid");
+    cluster.run("status", "sink").exits(1).says("steps in doubt that are still open");
     eventually(() -> cluster.ok("ledger", "in-doubt").says("replayed"));
     JsonObject first = cluster.ok("ledger", "in-doubt", "--json").jsonLines().getFirst();
     Object job = first.get("job").getAsString();

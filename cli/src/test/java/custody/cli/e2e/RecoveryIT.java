@@ -99,7 +99,7 @@ class RecoveryIT {
     destroyItWithTheEndOfItsLog();
 
     cluster.ok(manual("ledger in-doubt")).says("job-1,", "replayed");
-    cluster.run("status").exits(1).says("steps in doubt that nobody has paid");
+    cluster.run("status").exits(1).says("steps in doubt that are still open");
     eventually(() -> {
       Files.writeString(cluster.file("open"), cluster.ok("ledger", "in-doubt", "--json").out());
       cluster.ok("ledger", "settle", "--file=open", "--reason=paid by hand");

@@ -30,7 +30,7 @@ public final class DeliveryProblems {
     if (sink.getOpenInDoubt() > 0) {
       problems.add(
           STEPS_IN_DOUBT.saying(
-              "steps in doubt that nobody has paid: %d. List them with `custody ledger in-doubt`, and release or settle each",
+              "steps in doubt that are still open: %d. List them with `custody ledger in-doubt`, and release or settle each",
               sink.getOpenInDoubt()));
     } else if (sink.getReleasedInDoubt() > 0) {
       problems.add(
