@@ -75,7 +75,12 @@ final class StallMeter implements Closeable {
     long delay = elapsed - tickNanos - computing;
     long stall = delay - queueing - (now.collecting - before.collecting);
     return new Lateness(
-        ticks(delay), ticks(stall), (double) computing / elapsed, (double) queueing / elapsed);
+        ticks(delay), ticks(stall), share(computing, elapsed), share(queueing, elapsed));
+  }
+
+  /** The totals are read one after another, and the thread may lose its core between two. */
+  private static double share(long partNanos, long elapsedNanos) {
+    return Math.clamp((double) partNanos / elapsedNanos, 0.0, 1.0);
   }
 
   private double ticks(long lateNanos) {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.within;
 
 import custody.replication.StallMeter.Times;
 import java.time.Duration;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -38,5 +39,14 @@ class StallMeterTest {
     assertThat(lateness.stall()).as(what).isCloseTo(stall, within(0.001));
     assertThat(lateness.working()).as(what).isCloseTo((double) computing / elapsed, within(0.001));
     assertThat(lateness.waiting()).as(what).isCloseTo((double) queueing / elapsed, within(0.001));
+  }
+
+  @Test
+  void aWaitThatBeganAfterTheClockWasReadIsNoMoreThanTheWholeTime() {
+    var lateness =
+        new StallMeter(Duration.ofMillis(50))
+            .between(new Times(0, 0, 0, 0), new Times(50 * MS, 0, 0, 2000 * MS));
+
+    assertThat(lateness.waiting()).isEqualTo(1);
   }
 }
