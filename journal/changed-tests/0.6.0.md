@@ -82,3 +82,5 @@ Each row needs a second reader, whose verdict is in the last column.
 | --- | --- | --- | --- |
 | The script `upgraded-federations-share-payment-ids` | It also passes if `delivery set` refuses, names `--own-endpoint`, and nothing is posted | No id can safely change | |
 | The planted bug `takeover-answered-before-shipped` | It no longer lets the order reply early too, and accepts only its first message | It was caught in the test's set-up, before any Takeover. The second tester of the record (a model) found that, and wrote this one | As strict as in 0.5.0 |
+| `MistakenRestoreTest.aRevocationThatTheSinkConfirms…` | It waits 30 s for a confirmation and then gives the call up, where it waited for any answer | A shut shard that has applied a description says that the outcome is unknown, and no longer refuses | |
+| `DeliveryTest` | Its helper sends `zones_asked` with a release | A release needs every zone's past builds | |

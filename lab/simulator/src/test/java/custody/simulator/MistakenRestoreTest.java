@@ -472,7 +472,10 @@ final class MistakenRestoreTest extends Script {
     sink.restore(backup);
     seconds(5);
 
-    boolean isConfirmed = tellTheSink(z3.keys.revoking(2)).hasSetSite();
+    Call revoke = callTheSink(z3.keys.revoking(2));
+    seconds(30);
+    boolean isConfirmed = revoke.isAnswered() && revoke.await().hasSetSite();
+    revoke.giveUp();
     sink.restore(trueData);
     seconds(5);
 
