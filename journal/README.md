@@ -26,6 +26,7 @@ Each note records one design decision: the problem, the options with their numbe
 | [every-zone-finalized](every-zone-finalized.md) | Why some features wait until every zone is finalized |
 | [live-jobs](live-jobs.md) | Instructions, time and queries for jobs |
 | [delivery](delivery.md) | How a payment reaches the bank once, and its answer the job |
+| [failed-requests](failed-requests.md) | Who bears the cost when a request to the bank fails |
 | [job-history](job-history.md) | Showing what a job was told, and skipping an instruction |
 | [versions](versions.md) | Changing a running job's code |
 
@@ -35,6 +36,7 @@ Each note records one design decision: the problem, the options with their numbe
 | --- | --- |
 | [where-the-time-goes](where-the-time-goes.md) | The million-job drain at full size, and what limits it |
 | [whole-estate](whole-estate.md) | 40 zones and 4 million jobs on 41 machines, rising rates, and a dead worker |
+| [small-receivers](small-receivers.md) | A million jobs drained to disks that are too small, and taken over |
 | [runs](runs.md) | Moves as runs, with one window for each destination |
 | [pacing](pacing.md) | When a drain stops a job |
 | [filling-the-link](filling-the-link.md) | How a drain fills an uplink without a queue. **Superseded** in part by [one-clock](one-clock.md) |
