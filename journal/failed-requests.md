@@ -39,3 +39,10 @@ The numbers are of `DelivererTest`'s bank, in simulated time.
 - A bank that refuses some payments with 503 or 403 holds the others up for the times above. Release 0.5.0 split such a batch at once.
 - While some payments hang, the bank may still be working on requests that were closed. So it can have more than 32 at once.
 - With over four shards, each keeps fewer payments in memory. Sixteen could fill the heap before.
+
+A fast bank gets payments no later. These are alternate runs of `ZONES=1 lab/benchmarks/delivery 4000 15`, on four cores of a busy machine. The full 20,000 a second was not run again.
+
+| From the sink to the bank, ms | Before | After |
+| --- | --- | --- |
+| p50 | 147, 162 | 135, 158 |
+| p99 | 253, 288 | 239, 272 |

@@ -41,3 +41,7 @@ A new hash would make every accepted build unknown. So a worker computes both, a
 ## Cost
 
 A worker needs as much temporary disk as its jars take. With several jars of jobs, it parses their classes and the libraries' once as it starts.
+
+## An upgrade on real processes
+
+Two zones of 0.5.0 had two kinds' jars, a second version, a library and a Node worker each. They were upgraded, finalized and restarted under 44 moves. All 18 jobs paid on after each of the ten stages, with the same amounts and no `code accept`. That was one run.
