@@ -8,4 +8,4 @@
 
 **Fix.** Queries have [their own copy of the build](runaway-query-ends-workers.md), which is dropped after a refusal.
 
-**Test.** `JobLoaderTest.aQueryThatIsRefusedAFileHarmsNoStepAndNoLaterQuery` failed before the fix.
+**Test.** `JobLoaderTest.aQueryThatIsRefusedAFileHarmsNoStepAndNoLaterQuery`. It was not run without the fix, but the tester's script was.

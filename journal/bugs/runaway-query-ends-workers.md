@@ -17,7 +17,7 @@
 
 **Fix.** Queries run in a second copy of the build, to whose code `StopChecks` adds those checks. Steps run the bytes as they are. A query is stopped once it has allocated a 32nd of the heap and the heap is filling, or when it times out. The zone refuses a query whose worker has ended, so the client does not repeat it.
 
-**Tests.** `JobLoaderTest.aQueryThatFillsTheHeapIsStopped`, `soIsOneThatComputesForEver` and `LiveJobTest.aQueryThatMayHaveEndedItsWorkerIsRefused` failed before the fix.
+**Tests.** `JobLoaderTest.aQueryThatFillsTheHeapIsStopped`, `soIsOneThatComputesForEver` and `LiveJobTest.aQueryThatMayHaveEndedItsWorkerIsRefused`. Only the last was run without the fix, and failed.
 
 **Cost.** A worker loads a build again at its first query, so static tables take twice the room, and a query cannot use a native library that the steps have loaded. A harmless query is refused if its worker dies.
 

@@ -8,7 +8,7 @@
 
 **Fix.** Whatever can be listed or opened as a file gets an ordinary URL, of a temporary copy that is written from the hashed bytes when it is first asked for. A folder's names are resolved as paths. A list that a jar or folder outside the build would add to fails the step.
 
-**Tests.** `JobLoaderTest.aJobCanListItsJarsAndFolders` compares each way with an ordinary class loader. It and `butFailsIfAnotherJobsJarWouldAddToTheList` failed before the fix.
+**Tests.** `JobLoaderTest.aJobCanListItsJarsAndFolders` compares each way with an ordinary class loader. `butFailsIfAnotherJobsJarWouldAddToTheList` has the rest. Neither was run without the fix, but the tester's scripts were.
 
 **Cost.** A worker that is killed leaves those copies in the temporary folder. A jar's copy keeps the order of its entries, as on 0.5.0, and that order is not hashed.
 

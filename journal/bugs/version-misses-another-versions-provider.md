@@ -20,3 +20,6 @@
 **Tests.** In `JobLoaderTest`, `aVersionThatLacksAnothersProvider…` and `aVersionFailsIfItComputes…` failed before the fix.
 
 **Cost.** Such a build needs one `code accept` at the upgrade, even if no job used the file. A later version cannot add a file that an earlier one looks for by a computed name. On 0.5.0 that changed what the earlier one paid.
+
+**Still open.** A job that collects every file of one name, with `getResources`, got another version's file too on 0.5.0. It now gets only its own, with no error, and its build still counts as accepted. `JobLoaderTest.aVersionThatCollectsEveryFile…` is marked as a known bug.
+Left to try: drop the claim, or fail the step, when a build that lists such files lies beside another version that has one.

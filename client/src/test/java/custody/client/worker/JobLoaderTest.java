@@ -196,6 +196,23 @@ class JobLoaderTest {
     }
   }
 
+  /** On the last release it found both files. */
+  @Test
+  @KnownBug(value = "version-misses-another-versions-provider", failsWith = "passes for the build")
+  void aVersionThatCollectsEveryFileOfANameMissesNoneUnnoticed() throws Exception {
+    write("fees.txt", "100");
+    Path first = versionThatPays(1, "1");
+    write("fees.txt", "999");
+    Path second = versionThatPays(2, "getClass().getClassLoader().resources(\"fees.txt\").count()");
+    Job job = Jobs.load(List.of(first, second)).getLast();
+
+    boolean missesOne = resultOf(job) instanceof Computed.Stepped && amountOf(job) == 1;
+
+    assertThat(missesOne && !Fingerprints.of(job).former().isEmpty())
+        .as("it pays less, and passes for the build that 0.5.0 accepted")
+        .isFalse();
+  }
+
   @Test
   void aClassPathMayNameAFileThatIsNoJar() throws Exception {
     Path card = jarThatPays("1");
