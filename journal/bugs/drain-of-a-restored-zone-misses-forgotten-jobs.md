@@ -10,4 +10,4 @@
 
 **Test.** `EmptiedZoneTest.itFailsIfTheZoneMayHaveForgottenJobs`.
 
-**Left to try.** The zone should refuse `StartDrain` and `UndoDrain` then, and a running drain should say that its list may be short. `a_finished_undo_left_nothing_unnamed`, in the check of a record, excuses such undos, and must then stop doing so.
+**Left to try.** The zone should refuse `StartDrain` and `UndoDrain` then, and a running drain should say that its list may be short. Until then `a_finished_undo_left_nothing_unnamed`, in the check of a record, can fail on such an undo.

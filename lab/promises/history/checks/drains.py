@@ -9,9 +9,7 @@ from record import (
     J,
     after,
     check,
-    era,
     first,
-    forgotten,
     group,
     held_throughout,
     known,
@@ -179,8 +177,6 @@ def a_finished_undo_left_nothing_unnamed(w):
             for s in brought[(*drain, o.site)]:
                 if s.job in named or after(w, s).time_ms >= o.r.drain.started_ms:
                     continue
-                if forgotten(w, after(w, s)) and era(w, o):
-                    continue  # The zone no longer knows that the job came. The command looks for such jobs itself.
                 rest = w.chains[s.job][s.position + 2 :]
                 yield (
                     not any(

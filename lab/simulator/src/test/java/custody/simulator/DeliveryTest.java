@@ -141,9 +141,9 @@ final class DeliveryTest extends Script {
       seconds(1);
       DeliveryInfo delivery = info().getDelivery();
       List<Payment> ledger = ledger();
-      long newestMs = ledger.getLast().getTimeMs();
+      long nowMs = World.START_OF_TIME_MS + world.time.nowMs();
       assertThat(ledger.subList((int) delivery.getThrough(), ledger.size()))
-          .allMatch(it -> it.getTimeMs() > newestMs - 900);
+          .allMatch(it -> it.getTimeMs() > nowMs - 1000);
       assertThat(delivery.getDelayedJobs()).isOne();
       assertThat(delivery.getLagMs()).as("with the delayed job").isGreaterThan(25_000 + 1000L * i);
       assertThat(copies.getFirst().rules.bytes()).isLessThan(50_000);
