@@ -2,50 +2,43 @@
 
 0.6.0 is not released. It only fixes bugs, and has format 8, which may still change. [The known issues](../docs/known-issues.md) list every open bug. [The status of 0.5.0](status-of-0.5.0.md) has the floors of speed, and older leads. All testers and second readers are models.
 
-## Open: money, answers or data
+## Open, with a fix left to try
 
-Worst first. Each has a fix left to try.
+Worst first.
 
-1. [A retired job's amounts stay unknown](bugs/retired-jobs-steps-in-doubt-stay-unknown.md) if the sink is lost just then. One fix was tried and undone. **About one seed in a hundred fails on it,** so long runs of seeds stop early until it is fixed.
-2. [Upgraded federations share payment ids](bugs/upgraded-federations-share-payment-ids.md). No fix was tried.
-3. Restores with `offsite=none`, or back to 0.3.1, pay twice. Readers that keep a mark are not begun.
-4. [An old holder's backup reads later instructions](bugs/old-holders-backup-reads-later-instructions.md). No fix was tried.
-5. What the fixes leave, mostly found by reading, and with no `@KnownBug` test:
-   - `ledger release` [cannot see some builds](bugs/release-pays-another-programs-amounts.md), and another build's replay that pays nothing closes a step.
-   - A version [misses another version's provider](fingerprints.md), with no error.
-   - [Dates as serial numbers, and old keys](bugs/resaved-numbers-and-dates-pay-twice.md), pay twice.
-   - A moved job dies if its [40 s loan](lent-states.md) ends before the standby has fetched it.
-   - A fetched state of a step in doubt is passed over, and the job is called lost.
-   - An instruction can [arrive after its caller has looked](bugs/change-acts-after-its-caller-has-looked.md).
-6. Wrong answers: [`lineage where`](bugs/where-misses-half-of-the-sinks-dates.md), [a zone on 0.4.1 that drops options](bugs/earlier-zone-drops-new-options.md), and a zone's own API, which calls a paused job running.
-7. A thief of revoked keys could [forge marked history](revoked-keys.md) with the sink's help.
+1. Two new seeds fail: [a step stays unknown after two recoveries](bugs/two-recoveries-leave-a-step-unknown.md), and [a retirement outruns finalizing](bugs/retire-outruns-the-sinks-finalizing.md). **They were 2 of only about 200,** so expect more.
+2. Paid twice or wrongly: [keys with milliseconds](bugs/resaved-milliseconds-pay-twice.md), [a version that misses another's file](bugs/version-misses-another-versions-provider.md), and [a killed caller's late change](bugs/change-acts-after-its-caller-has-looked.md).
+3. **Our own fixes caused these, and 0.5.0 lacks them:** delivery stops for [a limit on payments](bugs/limit-on-payments-starves-delivery.md) or [one payee's `Retry-After`](bugs/one-payees-retry-after-stops-all-delivery.md), [stopped queries leak](bugs/stopped-queries-leak-their-copies.md), and [a moved job replays 100 steps](bugs/moved-job-replays-a-hundred-steps.md).
+4. Lost with a zone: [a lent state that reaches no standby in 75 s](lent-states.md), and [a state that nothing can check](bugs/state-in-doubt-is-passed-over.md).
+5. Wrong answers: [a restored zone's API calls a drain finished](bugs/drain-of-a-restored-zone-misses-forgotten-jobs.md), and a zone's `running` counts paused jobs.
+6. [Two thefts forge an export](bugs/one-key-forges-history.md#exports). Signatures from a majority of the sink are not tried.
+7. Promise 4. [A starved zone now seals less](sealing-less.md), and a small `bad-day` stalled for 40 s where it had for 123. It has not run at full size. A narrow link still floods after a long cut.
+8. Promise 5. Beside [a million-job drain](small-receivers.md), other moves waited unsealed for up to 10 s with no fault, and 35 s after a power loss.
 
-## Open: stalls
+## Open, after an attempt or an argument
 
-Five bugs of delivery, the runaway query, a stopped zone that blocks a removal, a drained zone with jobs sealed to it, and a restarted worker that never finds its zone. Promises 4 and 5 are as in 0.5.0.
-One recovery of five [delayed 136 schedules by 1.1 s](testers/0.6.0-fixes-of-lost-sites.md#five-lost-sinks), and nobody knows why.
+- [An old holder's backup reads later instructions](bugs/old-holders-backup-reads-later-instructions.md). A key for each holder lost acknowledged instructions.
+- [Shared payment ids](bugs/upgraded-federations-share-payment-ids.md) cannot change. A new delivery now stops and asks.
+- [A restore with no witness](../docs/restored-sink.md#what-a-restore-can-still-repeat) pays twice, as does one to 0.3.1.
+- [One replica's key can write its site's log](bugs/one-key-forges-history.md#the-log). That contradicts the promises' first assumption.
 
 ## What was checked
 
 | Check | Result |
 | --- | --- |
-| The 94 scripts of 0.5.0's bugs | 87 pass, a few with an [adapted set-up](changed-tests/0.6.0.md#scripts-of-bugs). Seven show open bugs. Many have not been rerun with `--control` since their fix |
-| Three testers of 0.5.0: [the core](testers/0.6.0-core.md), [clients](testers/0.6.0-clients.md) and [tools](testers/0.6.0-tools.md) | 21 new bugs |
-| Three testers of the fixes: [code and answers](testers/0.6.0-fixes-of-code-and-answers.md), [disks and recoveries](testers/0.6.0-fixes-of-disks-and-recoveries.md) and [lost sites](testers/0.6.0-fixes-of-lost-sites.md) | 17 bugs, of which the fixes had caused about ten. Their leads are not followed up |
-| A record of five lost sinks | No step was paid twice or early. 1 of 2,689 steps in doubt had no amounts |
-| [The cost in speed](cost-of-the-fixes.md) | Three runs of two drains show none, and cannot rule out a small one |
-| [Changed tests](changed-tests/0.6.0.md) | Five were weaker, and four of those are mended |
+| Testers of the whole: [the core](testers/0.6.0-core-2.md), [clients and tools](testers/0.6.0-clients-2.md), and [five records](testers/0.6.0-record-2.md) | 12 new bugs. No record had a doubled or early payment, or a fork |
+| Testers of the fixes to [retires and loans](testers/0.6.0-fixes-of-retires-and-loans.md), [looks](testers/0.6.0-fixes-of-looks-and-old-files.md), [marks and disks](testers/0.6.0-fixes-of-marks-and-small-disks.md), and [delivery and queries](testers/0.6.0-fixes-of-delivery-and-queries.md) | 11 bugs, of which the fixes had caused 7. The last tester's five are open |
+| [A million jobs on separate machines](small-receivers.md) | A drain to small disks, through power losses, lost nothing and ended no process. A takeover took 48 s, of 90 |
+| [Changed tests](changed-tests/0.6.0.md) | Still weaker: `LentStateTest`'s limit, the record's `drain_ends`, the script of shared ids, and seeds that have no reader without a mark |
+| [The cost in speed](cost-of-the-fixes.md) | Measured only for the first half of the fixes |
 
-Three tests missed a time limit once each, in two full runs that shared the machine with other builds and clusters:
-
-- `DrillIT`, with everything killed, stalled for 37 s, and the outside check settled in 40 s. In both, restarts took up to 30 s, as in [K20](bugs/K20.md).
-- `RollingUpgradeIT` had a step 2.8 s late while a replica's JVM started. That it was only the load is not confirmed.
+One full run of the tests had ten times more work than cores. It found [a crash](bugs/starved-leader-exits.md), which is fixed. The outside check also timed out in it, after a slowed leader did not hand over within 60 s. That was not traced.
+`DrillIT` and `RollingUpgradeIT` have each missed a time limit once on such a machine, probably as in [K20](bugs/K20.md).
 
 ## Not checked
 
-- No tester has run the fixes to write-offs, lent states and last copies, or the second round of fixes to the loader.
-- Two testers' scripts do not confirm their fix. `restored-zone-reuses-a-standby-notes-version` now gets a refusal (1), where it accepts only 0 or 3. `status-says-a-dead-zone-holds-no-jobs` needs a rolling upgrade from 0.4.1. `new-zone-gets-jobs-before-its-policy` has only a new order in the manual.
-- 20,000 seeds, a million jobs, the cost of fetching old records, and the scripts of earlier releases' bugs.
-- Some new tests were never seen to fail without their fix, though their scripts were: those of fingerprints, `SoleBuildsTest`, part of `UnshippedFactsTest`, and several of the command's process tests.
-- Every command with an old federation file. `RefusalsTest` lists six commands whose first change it does not reach.
-- The step `cut_sink` of `lab/promises/history` is out of date, since `ledger recover` now refuses a sink that a zone hears.
+- 20,000 seeds, `bad-day` at full size, a record of five lost sinks since the fix to retirements, the cost of fetching old records, and the scripts of earlier releases' bugs.
+- Many scripts have not been rerun with `--control` since their fix. Some new tests were never seen to fail, among them those of the loader's lists and queries, `StarvedZoneTest`, `--lost-end`, and four about standbys.
+- No tester has run the rule for starved zones, the fix to narrow links, `ledger release`'s new proof, the audit beside a takeover, or the fixes that answered the testers of fixes.
+- No seed looks at a job, so only scripts test rule J8. The upgrade with jars and Node workers ran once, and has no test here.
+- Erasure took 298 to 303 s in a zone with one replica out of disk, against five minutes. Each tester's report ends with more leads.

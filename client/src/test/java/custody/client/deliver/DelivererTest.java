@@ -13,6 +13,7 @@ import custody.api.Refusal;
 import custody.api.Reply;
 import custody.api.Request;
 import custody.api.Texts;
+import custody.knownbug.KnownBug;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -253,6 +254,42 @@ class DelivererTest implements Shard, Bank {
     play(90, 100, 20_000);
 
     assertThat(ledger.size() - paid).as("payments behind").isLessThan(500);
+  }
+
+  @Test
+  @KnownBug(value = "limit-on-payments-starves-delivery", failsWith = "payments behind")
+  void itCatchesUpWithABankWhoseLimitCountsPayments() {
+    gateway = _ -> new Busy("503", 0);
+    play(15, 200, 5000);
+
+    double[] emptyAtMs = {nowMs};
+    gateway =
+        lines -> {
+          // 400 payments a second, and at most 400 at once.
+          double nextMs = Math.max(emptyAtMs[0], nowMs - 1000) + 2.5 * lines.size();
+          if (nextMs > nowMs) {
+            return new Busy("429", 1000);
+          }
+          emptyAtMs[0] = nextMs;
+          return null;
+        };
+    play(80, 200, 5000);
+
+    assertThat(ledger.size() - paid).as("payments behind").isLessThan(2000);
+  }
+
+  @Test
+  @KnownBug(value = "one-payees-retry-after-stops-all-delivery", failsWith = "payments behind")
+  void onePaymentThatDrawsRetryAfterHoldsOthersUpOnlyOnce() {
+    gateway =
+        it ->
+            it.stream().anyMatch(line -> line.step().getJob().equals("odd"))
+                ? new Busy("503", 30_000)
+                : null;
+    pay("odd", 1);
+    play(100, 20, 20);
+
+    assertThat(ledger.size() - paid).as("payments behind").isLessThan(1000);
   }
 
   /** A token bucket. */
