@@ -266,7 +266,7 @@ class DelivererTest implements Shard, Bank {
     gateway =
         lines -> {
           // 400 payments a second, and at most 400 at once.
-          double nextMs = Math.max(emptyAtMs[0], nowMs - 1000) + 2.5 * lines.size();
+          double nextMs = Math.max(emptyAtMs[0], nowMs - 1000.0) + 2.5 * lines.size();
           if (nextMs > nowMs) {
             return new Busy("429", 1000);
           }
